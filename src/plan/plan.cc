@@ -53,6 +53,11 @@ bool IsOrdered(const PlanPtr& plan) {
   return plan->GetIf<Project>() != nullptr ? IsOrdered(plan->inputs[0]) : plan->GetIf<Sort>() != nullptr;
 }
 
+bool IsBarrier(const PlanPtr& plan) {
+  const auto* sort = plan->GetIf<Sort>();
+  return sort != nullptr && sort->barrier_id.has_value();
+}
+
 ColumnId GetUnusedColumnId(const PlanPtr& plan) {
   ColumnId unused = 0;
   std::set<const PlanNode*> visited;

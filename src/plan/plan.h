@@ -70,6 +70,9 @@ struct AggregateCall {
   std::vector<ExpressionPtr> arguments;  // a quantile's fraction is a constant second argument
   bool is_distinct = false;
   ExpressionPtr filter;  // may be null
+  // Cleartext only: the result of this floating-point call must be a function of the multiset of its
+  // arguments (reproducible_calls.h). No rewrite may divide it into partial results.
+  bool is_reproducible = false;
 };
 
 // count(*) or count(x).
@@ -134,6 +137,10 @@ struct Sort {
   std::vector<SortKey> keys;
   std::optional<uint64_t> limit;
   uint64_t offset = 0;
+  // If set, the node is a barrier to rewrites that outputs all rows, in any order. `keys` are its columns.
+  // All barriers with one ID have equivalent inputs, of which only one is evaluated
+  // (compiler/passes/barriers.h).
+  std::optional<size_t> barrier_id;
 };
 
 struct PlanNode;
@@ -168,6 +175,8 @@ ColumnSet GetColumns(const PlanPtr& plan);
 const PlanColumn& FindColumn(const PlanPtr& plan, ColumnId column);
 // True if `plan` is a Sort, or Project nodes over one.
 bool IsOrdered(const PlanPtr& plan);
+// True if `plan` is a Sort with a barrier_id.
+bool IsBarrier(const PlanPtr& plan);
 // A ColumnId above every one that occurs in `plan` or its descendants.
 ColumnId GetUnusedColumnId(const PlanPtr& plan);
 

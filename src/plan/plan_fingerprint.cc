@@ -69,6 +69,8 @@ struct OperatorFormatter {
   }
   std::string operator()(const Union& /*union_all*/) const { return "Union"; }
   std::string operator()(const Sort& sort) const {
+    if (sort.barrier_id)
+      return fmt::format("Barrier {} {}", *sort.barrier_id, FormatList(sort.keys, FormatSortKey));
     return fmt::format("Sort {} limit {} offset {}", FormatList(sort.keys, FormatSortKey),
                        FormatBound(sort.limit), sort.offset);
   }
@@ -94,7 +96,8 @@ std::string GetFingerprint(const PlanPtr& plan) {
 
 std::string GetFingerprint(const AggregateCall& call) {
   return GetFunctionName(call.function) + (call.is_distinct ? " distinct" : "") +
-         FormatExpressions(call.arguments) + (call.filter ? " filter " + GetFingerprint(call.filter) : "");
+         (call.is_reproducible ? " reproducible" : "") + FormatExpressions(call.arguments) +
+         (call.filter ? " filter " + GetFingerprint(call.filter) : "");
 }
 
 std::string GetFingerprint(const ExpressionPtr& expression) {

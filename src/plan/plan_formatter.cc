@@ -223,6 +223,7 @@ std::string FormatNode(const PlanPtr& plan, const ColumnNames& names) {
            FormatClause(" PARTITION BY", FormatAll(window->partitions, names)) +
            FormatOrder(window->order, names);
   }
+  if (IsBarrier(plan)) return "Evaluate once";
   if (const auto* sort = plan->GetIf<Sort>()) {
     return "Sort" + FormatOrder(sort->keys, names) +
            (sort->limit ? fmt::format(" LIMIT {}", *sort->limit) : "") +

@@ -7,6 +7,7 @@
 #include "common/row_literal.h"
 #include "plan/analysis/overflow.h"
 #include "plan/ordered_call.h"
+#include "plan/window_sum_printer.h"
 
 namespace tercet {
 namespace {
@@ -57,11 +58,27 @@ std::string PrintOrder(const std::vector<SortKey>& keys) {
   return items.empty() ? "" : " ORDER BY " + JoinWithCommas(items);
 }
 
+// Of the rows that tie, the smallest value counts, as on shares.
+std::string PrintArgumentOfExtreme(const AggregateCall& call) {
+  std::vector<ExpressionPtr> conditions = {MakePredicate(Function::kIsNotNull, {call.arguments[1]})};
+  if (call.filter) conditions.push_back(call.filter);
+  return fmt::format(
+      "arg_min({0}, create_sort_key({1}, '{2} NULLS LAST', {0}, 'ASC NULLS LAST')) FILTER (WHERE {3})",
+      PrintExpression(call.arguments[0]), PrintExpression(call.arguments[1]),
+      call.function == Function::kArgMax ? "DESC" : "ASC", PrintExpression(MakeConjunction(conditions)));
+}
+
 std::string PrintCall(AggregateCall call) {
+  if (HasProperty(call.function, FunctionProperty::kArgumentOfExtreme) && call.arguments.size() == 2)
+    return PrintArgumentOfExtreme(call);
   if (call.filter && (call.function == Function::kFirstValue || call.function == Function::kLastValue))
     return fmt::format("{}({} IGNORE NULLS)", GetFunctionName(call.function),
                        PrintExpression(call.arguments.front()));
-  const std::string order = PrintOrder(DetachOrder(call));
+  std::vector<SortKey> keys = DetachOrder(call);
+  if (call.is_reproducible) {
+    for (const ExpressionPtr& argument : call.arguments) keys.push_back({argument});
+  }
+  const std::string order = PrintOrder(keys);
   std::string text = call.function == Function::kCountStar
                          ? "count(*)"
                          : fmt::format("{}({}{})", QuoteIdentifier(GetFunctionName(call.function)),
@@ -75,6 +92,27 @@ std::string PrintFrameBound(std::optional<int64_t> offset, const char* unbounded
   if (!offset) return unbounded;
   if (*offset == 0) return "CURRENT ROW";
   return fmt::format("{} {}", std::abs(*offset), *offset < 0 ? "PRECEDING" : "FOLLOWING");
+}
+
+// Up to this many rows of a partition, a reproducible sum over a frame adds its values in ascending order.
+constexpr size_t kMaxSortedPartitionRows = 64;
+constexpr const char* kIsSortedColumn = "\"is sorted\"";
+
+// DuckDB evaluates a call with ORDER BY anew for each frame, unless that is the whole partition.
+bool IsReproducibleFrameSum(const WindowCall& window_call, const Window& window) {
+  const auto& [call, frame] = window_call;
+  const bool covers_partition = !frame.excludes_current_row &&
+                                ((!frame.start && !frame.end) || (frame.is_range && window.order.empty()));
+  return call.is_reproducible && !call.is_distinct && !covers_partition &&
+         (call.function == Function::kSum || call.function == Function::kAvg);
+}
+
+std::string PrintFrameSum(const AggregateCall& call, const std::string& frame) {
+  const ExpressionPtr& argument = call.arguments.front();
+  const std::string value = PrintExpression(
+      call.filter ? MakeCase({call.filter, argument, MakeConstant({}, argument->type)}) : argument);
+  const std::string sum = PrintReproducibleWindowSum(value, frame, kIsSortedColumn);
+  return call.function == Function::kSum ? sum : fmt::format("{} / count({}) {}", sum, value, frame);
 }
 
 // DuckDB's filter pushdown takes exponential time on the nested unions and joins of an unrolled recursion.
@@ -215,14 +253,23 @@ class PlanPrinter {
     if (keys.empty()) keys.emplace_back("TRUE");
     const std::string partitions = "PARTITION BY " + JoinWithCommas(keys);
     Strings items = PrintColumns(node.inputs[0]->columns);
-    for (const auto& [call, frame] : window.calls) {
-      items.push_back(fmt::format("{} OVER ({}{} {} BETWEEN {} AND {}{})", PrintCall(call), partitions,
-                                  PrintOrder(window.order), frame.is_range ? "RANGE" : "ROWS",
-                                  PrintFrameBound(frame.start, "UNBOUNDED PRECEDING"),
-                                  PrintFrameBound(frame.end, "UNBOUNDED FOLLOWING"),
-                                  frame.excludes_current_row ? " EXCLUDE CURRENT ROW" : ""));
+    std::string source = inputs[0];
+    for (const WindowCall& window_call : window.calls) {
+      const auto& [call, frame] = window_call;
+      const std::string clause =
+          fmt::format("OVER ({}{} {} BETWEEN {} AND {}{})", partitions, PrintOrder(window.order),
+                      frame.is_range ? "RANGE" : "ROWS", PrintFrameBound(frame.start, "UNBOUNDED PRECEDING"),
+                      PrintFrameBound(frame.end, "UNBOUNDED FOLLOWING"),
+                      frame.excludes_current_row ? " EXCLUDE CURRENT ROW" : "");
+      if (!IsReproducibleFrameSum(window_call, window)) {
+        items.push_back(PrintCall(call) + " " + clause);
+        continue;
+      }
+      items.push_back(PrintFrameSum(call, clause));
+      source = fmt::format("(SELECT *, count(*) OVER ({}) <= {} AS {} FROM {})", partitions,
+                           kMaxSortedPartitionRows, kIsSortedColumn, inputs[0]);
     }
-    return fmt::format("{} FROM {}", PrintSelectList(items, node.columns), inputs[0]);
+    return fmt::format("{} FROM {}", PrintSelectList(items, node.columns), source);
   }
 
   static std::string PrintOperator(const Union& /*op*/, const PlanNode& node, const Strings& inputs) {
@@ -231,6 +278,7 @@ class PlanPrinter {
   }
 
   static std::string PrintOperator(const Sort& sort, const PlanNode& node, const Strings& inputs) {
+    if (sort.barrier_id) return fmt::format("{} FROM {}", PrintPassThrough(node), inputs[0]);
     // If the first key is a column, DuckDB 1.5.1 skips row groups by it, even below an outer join or a LIMIT.
     std::vector<SortKey> keys = sort.keys;
     if (sort.limit && !keys.empty()) {

@@ -12,42 +12,14 @@ ColumnSet GetKeyColumns(const Window& window) {
   return GetPlainColumns(GetExpressions(Window{window.partitions, window.order}));
 }
 
-// True if `call` has one value in all peers, whatever their order.
-bool IsEqualInPeers(const WindowCall& call) {
-  if (HasProperty(call.call.function, FunctionProperty::kRanksPeers)) return true;
-  return (call.call.function == Function::kAvg ||
-          HasProperty(call.call.function,
-                      FunctionProperty::kCountsRows | FunctionProperty::kSelfCombining)) &&
-         (call.frame.is_range || (!call.frame.start && !call.frame.end));
-}
-
-// A floating-point sum depends on the order of its rows, so two evaluations may order its results
-// differently.
-bool HasFloatingPointAggregate(const PlanPtr& plan) {
-  const auto is_inexact = [](const std::pair<AggregateCall, PlanColumn>& entry) {
-    const auto& [call, result] = entry;
-    return result.type == kDoubleType && call.function != Function::kMin && call.function != Function::kMax &&
-           (call.function != Function::kAvg || call.arguments.front()->type == kDoubleType);
-  };
-  return std::ranges::any_of(
-      ListNodes(plan), [&](const PlanPtr& node) { return std::ranges::any_of(ListCalls(node), is_inexact); });
-}
-
-bool IsOrderDependent(PlanAnalyzer& analyzer, const PlanPtr& node) {
-  if (const auto* sort = node->GetIf<Sort>()) {
-    return !analyzer.IsUnique(node->inputs.front(), GetPlainColumns(GetExpressions(*sort))) ||
-           HasFloatingPointAggregate(node->inputs.front());
-  }
-  const auto* window = node->GetIf<Window>();
-  if (window == nullptr) return false;
-  const bool are_peers_identical =
-      analyzer.IsDetermined(node->inputs.front(), GetKeyColumns(*window), GetColumns(node->inputs.front()));
-  return (!are_peers_identical && !window->is_peer_order_irrelevant &&
-          !std::ranges::all_of(window->calls, IsEqualInPeers) && CanHavePeers(analyzer, node)) ||
-         HasFloatingPointAggregate(node->inputs.front());
-}
-
 }  // namespace
+
+bool DependsOnOrderOfPeers(const WindowCall& window_call) {
+  const auto& [call, frame] = window_call;
+  if (HasProperty(call.function, FunctionProperty::kRanksPeers)) return false;
+  return HasProperty(call.function, FunctionProperty::kPositional) ||
+         (!frame.is_range && (frame.start || frame.end));
+}
 
 bool CanHavePeers(PlanAnalyzer& analyzer, const PlanPtr& node) {
   const Window& window = *node->GetIf<Window>();
@@ -56,9 +28,23 @@ bool CanHavePeers(PlanAnalyzer& analyzer, const PlanPtr& node) {
                              : !analyzer.IsUnique(node->inputs.front(), keys);
 }
 
+bool HasTies(PlanAnalyzer& analyzer, const PlanPtr& node) {
+  const auto are_distinguishable = [&](const ColumnSet& keys) {
+    return !analyzer.IsDetermined(node->inputs.front(), keys, GetColumns(node->inputs.front()));
+  };
+  if (const auto* sort = node->GetIf<Sort>()) {
+    const ColumnSet keys = GetPlainColumns(GetExpressions(*sort));
+    return !sort->barrier_id && (sort->limit || sort->offset > 0) &&
+           !analyzer.IsUnique(node->inputs.front(), keys) && are_distinguishable(keys);
+  }
+  const auto* window = node->GetIf<Window>();
+  return window != nullptr && !window->is_peer_order_irrelevant &&
+         std::ranges::any_of(window->calls, DependsOnOrderOfPeers) && CanHavePeers(analyzer, node) &&
+         are_distinguishable(GetKeyColumns(*window));
+}
+
 bool DependsOnTies(PlanAnalyzer& analyzer, const PlanPtr& plan) {
-  return std::ranges::any_of(ListNodes(plan),
-                             [&](const PlanPtr& node) { return IsOrderDependent(analyzer, node); });
+  return std::ranges::any_of(ListNodes(plan), [&](const PlanPtr& node) { return HasTies(analyzer, node); });
 }
 
 std::vector<SortKey> BreakTies(PlanAnalyzer& analyzer, const PlanPtr& plan, std::vector<SortKey> keys,

@@ -5,11 +5,17 @@
 
 namespace tercet {
 
+// True if `window_call` can have other results for another order of the peers.
+bool DependsOnOrderOfPeers(const WindowCall& window_call);
+
 // True if two input rows of the Window `node` may agree on its partitions and its order.
 bool CanHavePeers(PlanAnalyzer& analyzer, const PlanPtr& node);
 
-// True if `plan` has a limit or a window whose result depends on ties. Two copies of it, especially with
-// different columns, may break them differently, so results that must agree have to come from one evaluation.
+// True if `node` is a limit or a window whose result depends on the order of input rows that tie and differ.
+bool HasTies(PlanAnalyzer& analyzer, const PlanPtr& node);
+
+// True if a node of `plan` has ties. Two copies of it, especially with different columns, may break them
+// differently, so a rewrite that copies it costs a longer sort key (copy_verifier.h).
 bool DependsOnTies(PlanAnalyzer& analyzer, const PlanPtr& plan);
 
 // `keys`, followed by `tie_breakers` unless the keys already order all rows of `plan`.

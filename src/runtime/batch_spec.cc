@@ -15,7 +15,7 @@ std::string SerializeBatchSpec(const BatchSpec& spec) {
   json["size_bounds"] = spec.catalog.size_bounds;
   json["public_statistics"] = spec.catalog.public_statistics;
   json["options"] = spec.options;
-  json["versions"] = spec.versions;
+  json["snapshot_ids"] = spec.snapshot_ids;
   json["public_rows"] = spec.catalog.public_rows;
   for (const auto& [table, snapshot] : spec.snapshots) json["snapshots"][table] = SerializeSnapshot(snapshot);
   json["queries"] = spec.queries;
@@ -35,7 +35,7 @@ BatchSpec ParseBatchSpec(const std::string& bytes, const Federation& federation)
   json.at("size_bounds").get_to(spec.catalog.size_bounds);
   json.at("public_statistics").get_to(spec.catalog.public_statistics);
   json.at("options").get_to(spec.options);
-  json.at("versions").get_to(spec.versions);
+  spec.snapshot_ids = json.value("snapshot_ids", spec.snapshot_ids);
   json.at("public_rows").get_to(spec.catalog.public_rows);
   for (const auto& [table, snapshot] : json["snapshots"].items()) {
     spec.snapshots[table] = ParseSnapshot(snapshot.get<std::string>());

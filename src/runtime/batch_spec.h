@@ -20,7 +20,8 @@ struct BatchSpec {
   // By table: this organization's pinned snapshots, which never leave it, and those of large public tables.
   std::map<std::string, Snapshot> snapshots;
   // Of all organizations' pinned snapshots, by table and owner. They identify cached stages across batches.
-  std::map<std::string, std::map<std::string, uint64_t>> versions;
+  // A version number would not: after a recovery of the log, another snapshot can have it.
+  std::map<std::string, std::map<std::string, std::string>> snapshot_ids;
 };
 
 // The bytes from which a worker of the same organization restores `spec`. They omit the federation.

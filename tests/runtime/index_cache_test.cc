@@ -48,7 +48,7 @@ class IndexCacheTest : public testing::Test {
                         ++seed, owner);
         data_->AddQuery(table, owner, rows);
         reference_.Execute(fmt::format("INSERT INTO {} {}", table, rows));
-        spec_.versions[table][owner] = seed;
+        spec_.snapshot_ids[table][owner] = std::to_string(seed);
       }
     }
     spec_.catalog = data_->GetCatalog();
@@ -103,7 +103,7 @@ TEST_F(IndexCacheTest, NewQueriesReuseTheSortedAndTheDerivedIndexOfAnEarlierBatc
   RunBatch({kJoinQuery, kSalesQuery});
   const uint64_t cached_bytes = RunBatch({kNewQuery});
   const uint64_t cached_join_bytes = RunBatch({kNewJoinQuery});
-  ++spec_.versions["sales"]["south"];
+  spec_.snapshot_ids["sales"]["south"] = "another snapshot";
   EXPECT_GT(RunBatch({kNewQuery}), 2 * cached_bytes);
   ++spec_.options.hash_seed;
   EXPECT_GT(RunBatch({kNewJoinQuery}), 2 * cached_join_bytes);

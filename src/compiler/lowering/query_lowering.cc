@@ -4,6 +4,7 @@
 
 #include "common/error.h"
 #include "compiler/lowering/compaction_choice.h"
+#include "compiler/passes/barriers.h"
 #include "plan/analysis/dependency_graph.h"
 #include "plan/full_join_key.h"
 #include "plan/public_database.h"
@@ -27,6 +28,7 @@ SecretOutput QueryLowering::LowerResult(ResultPlan result, const std::vector<std
   PlanAnalyzer& analyzer = context_.GetAnalyzer();
   const uint64_t max_result_rows = analyzer.GetCatalog().federation.limits.max_result_rows;
   column_names_ = InferColumnNames(result.rows, analyzer.GetCatalog().federation);
+  evaluated_barriers_ = ChooseEvaluatedBarriers(result.rows);
   context_.OpenOperator("Result");
   const SecretTable& table = Lower(result.rows);
   std::vector<Block> blocks;
@@ -81,6 +83,7 @@ const SecretTable& QueryLowering::Lower(const PlanPtr& plan) {
 
 SecretTable QueryLowering::LowerSecret(const PlanPtr& plan) {
   if (plan->GetIf<Filter>() != nullptr) return LowerFilter(plan);
+  if (IsBarrier(plan)) return LowerBarrier(plan);
   const SecretTable& input = Lower(plan->inputs.front());
   if (plan->GetIf<Project>() != nullptr) return LowerProject(plan);
   if (plan->GetIf<Join>() != nullptr) return LowerJoin(plan);
@@ -181,6 +184,12 @@ SecretTable QueryLowering::LowerUnion(const PlanPtr& plan) {
   for (const PlanPtr& input : plan->inputs)
     inputs.push_back(ProjectTable(context_, Lower(input), MakeColumns(input->columns), plan->columns));
   return UniteTables(inputs);
+}
+
+SecretTable QueryLowering::LowerBarrier(const PlanPtr& plan) {
+  const PlanPtr& evaluated = evaluated_barriers_.at(plan->GetIf<Sort>()->barrier_id.value());
+  return ProjectTable(context_, Lower(evaluated->inputs.front()), MapBarrierOutputs(plan, evaluated),
+                      plan->columns);
 }
 
 SecretTable QueryLowering::LowerSort(const PlanPtr& plan) {

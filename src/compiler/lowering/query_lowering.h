@@ -36,6 +36,7 @@ class QueryLowering {
   SecretTable LowerFilter(const PlanPtr& plan);
   SecretTable LowerPublic(const PlanPtr& plan);
   SecretTable LowerUnion(const PlanPtr& plan);
+  SecretTable LowerBarrier(const PlanPtr& plan);
   SecretTable LowerSort(const PlanPtr& plan);
   Block ApplySort(const std::vector<Block>& blocks, const Sort& sort);
   void MaterializeSortKeys(ResultPlan& result, const std::vector<std::string>& column_names,
@@ -47,6 +48,7 @@ class QueryLowering {
   ColumnNames column_names_;
   OwnerGroupings& owner_groupings_;
   std::map<PlanPtr, SecretTable> tables_;
+  std::map<size_t, PlanPtr> evaluated_barriers_;  // by ID
 };
 
 }  // namespace tercet

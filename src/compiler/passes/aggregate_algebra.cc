@@ -30,7 +30,7 @@ ExpressionPtr DecomposableCall::EvaluateOnRow() const {
 }
 
 std::optional<DecomposableCall> ToMeasure(const AggregateCall& call) {
-  if (call.is_distinct) return std::nullopt;
+  if (call.is_distinct || call.is_reproducible) return std::nullopt;
   if (IsCount(call)) {
     std::vector<ExpressionPtr> conditions;
     if (call.filter) conditions.push_back(call.filter);
@@ -120,7 +120,8 @@ ExpressionPtr AggregateBuilder::AddCall(AggregateCall call, const SqlType& type)
   for (size_t index = 0; index < aggregate_.calls.size(); ++index) {
     const AggregateCall& other = aggregate_.calls[index];
     if (other.function == call.function && other.is_distinct == call.is_distinct &&
-        AreEqual(other.filter, call.filter) && std::ranges::equal(other.arguments, call.arguments, AreEqual))
+        other.is_reproducible == call.is_reproducible && AreEqual(other.filter, call.filter) &&
+        std::ranges::equal(other.arguments, call.arguments, AreEqual))
       return MakeColumn(call_columns_[index]);
   }
   aggregate_.calls.push_back(std::move(call));

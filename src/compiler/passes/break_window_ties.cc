@@ -11,13 +11,6 @@
 namespace tercet {
 namespace {
 
-bool DependsOnOrderOfPeers(const WindowCall& window_call) {
-  const auto& [call, frame] = window_call;
-  if (HasProperty(call.function, FunctionProperty::kRanksPeers)) return false;
-  return HasProperty(call.function, FunctionProperty::kPositional) ||
-         (!frame.is_range && (frame.start || frame.end));
-}
-
 // One of the windows that replace the original.
 struct WindowPart {
   void AddCall(WindowCall call, const PlanColumn& column) {
@@ -68,6 +61,17 @@ void AddOrderDependentCall(const WindowCall& window_call, const PlanColumn& colu
   }
 }
 
+// DuckDB also orders the types that cannot be shared.
+std::vector<PlanColumn> ListOrderableColumns(const PlanPtr& plan, PassContext& context) {
+  const PlanPtr& input = plan->inputs.front();
+  std::vector<PlanColumn> columns = ListTieBreakers(context.analyzer, input);
+  if (!context.IsSecret(plan)) {
+    std::ranges::copy_if(input->columns, std::back_inserter(columns),
+                         [](const PlanColumn& column) { return column.type.kind == TypeKind::kOther; });
+  }
+  return columns;
+}
+
 PlanPtr CompleteOrder(const PlanPtr& plan, const Window& window, PassContext& context) {
   if (window.is_peer_order_irrelevant || !window.quantile_fractions.empty() ||
       std::ranges::none_of(window.calls, DependsOnOrderOfPeers))
@@ -76,9 +80,10 @@ PlanPtr CompleteOrder(const PlanPtr& plan, const Window& window, PassContext& co
   WindowPart unchanged{window};
   unchanged.window.calls.clear();
   WindowPart ordered = unchanged;
-  WindowPart peers{{.partitions = GetExpressions(Window{window.partitions, window.order})}};
+  WindowPart peers{{.partitions = GetExpressions(Window{window.partitions, window.order}),
+                    .is_per_owner = window.is_per_owner}};
   ColumnSet keys = GetPlainColumns(peers.window.partitions);
-  for (const PlanColumn& column : ListTieBreakers(context.analyzer, input)) {
+  for (const PlanColumn& column : ListOrderableColumns(plan, context)) {
     if (context.analyzer.IsDetermined(input, keys, {column.id})) continue;
     keys.insert(column.id);
     ordered.window.order.push_back({MakeColumn(column)});
@@ -97,6 +102,15 @@ PlanPtr CompleteOrder(const PlanPtr& plan, const Window& window, PassContext& co
 }
 
 }  // namespace
+
+PlanPtr BreakNodeTies(const PlanPtr& node, PassContext& context) {
+  if (!HasTies(context.analyzer, node)) return node;
+  if (const auto* window = node->GetIf<Window>()) return CompleteOrder(node, *window, context);
+  Sort sort = *node->GetIf<Sort>();
+  sort.keys = BreakTies(context.analyzer, node->inputs.front(), sort.keys,
+                        MakeColumns(ListOrderableColumns(node, context)));
+  return RebuildNode(node, std::move(sort), node->inputs);
+}
 
 PlanPtr BreakWindowTies(const PlanPtr& plan, PassContext& context) {
   return TransformBottomUp(plan, [&](const PlanPtr& node) {

@@ -14,4 +14,7 @@ namespace tercet {
 
 PlanPtr BreakWindowTies(const PlanPtr& plan, PassContext& context);
 
+// The same for `node` alone, which may also be a limit. Any other node is returned unchanged.
+PlanPtr BreakNodeTies(const PlanPtr& node, PassContext& context);
+
 }  // namespace tercet

@@ -106,8 +106,7 @@ PlanPtr TestFailuresSeparately(const PlanPtr& plan, const std::vector<Expression
     if (IsRedundant(failure, failures)) continue;
     const Aggregate any{.calls = {{.function = Function::kBoolOr, .arguments = {failure}}}};
     const PlanPtr shared = MakeNode(any, plan->inputs, {context.MakeFreshColumn(kBooleanType)});
-    const PlanPtr test =
-        CopyWithFreshIds(PruneColumns(shared, GetColumnIds(shared->columns)), context.next_column_id);
+    const PlanPtr test = context.CopyPlan(PruneColumns(shared, GetColumnIds(shared->columns)));
     result = MakeFilter(MakeJoin(JoinType::kInner, result, test, MakeBoolean(true)),
                         MakeErrorGuard(MakeColumn(test->columns.front()), MakeBoolean(true)));
   }

@@ -44,7 +44,7 @@ std::vector<PlanPtr> SplitUnion(const PlanPtr& united, const PassContext& contex
 
 // The union of `parts`, each of which has the outputs of `plan`.
 PlanPtr UniteCopies(std::vector<PlanPtr> parts, const PlanPtr& plan, PassContext& context) {
-  for (PlanPtr& part : parts) part = CopyWithFreshIds(part, context.next_column_id);
+  for (PlanPtr& part : parts) part = context.CopyPlan(part);
   return MakeNode(Union{}, std::move(parts), plan->columns);
 }
 

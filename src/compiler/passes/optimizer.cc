@@ -5,7 +5,9 @@
 #include <span>
 #include <string_view>
 
+#include "common/error.h"
 #include "compiler/passes/aggregate_by_join_key.h"
+#include "compiler/passes/barriers.h"
 #include "compiler/passes/bound_needed_ranks.h"
 #include "compiler/passes/break_window_ties.h"
 #include "compiler/passes/check_cube_roots.h"
@@ -15,6 +17,7 @@
 #include "compiler/passes/decompose_calls.h"
 #include "compiler/passes/defer_filters.h"
 #include "compiler/passes/defer_lookups.h"
+#include "compiler/passes/determine_results.h"
 #include "compiler/passes/distribute_joins.h"
 #include "compiler/passes/enumerate_attributes.h"
 #include "compiler/passes/enumerate_join_values.h"
@@ -54,9 +57,11 @@
 #include "compiler/passes/split_wide_sums.h"
 #include "compiler/passes/subtract_same_owner_pairs.h"
 #include "compiler/passes/sum_band_matches.h"
+#include "compiler/passes/unify_repeated_subplans.h"
 #include "compiler/passes/unnest_lookups.h"
 #include "plan/canonical_plan.h"
 #include "plan/projection_inlining.h"
+#include "plan/reproducible_calls.h"
 #include "plan/verifier.h"
 #include "plan/visibility_verifier.h"
 
@@ -98,12 +103,15 @@ constexpr std::array kPlacement = {&kInline, &kPushFilters, &kInline, &kPrune, &
 constexpr Pass kSimplifyJoins{"simplify_joins", SimplifyJoins, PassKind::kImproving, kNormalization};
 
 constexpr std::array kPasses = {
+    // Pruning makes the copies of a subplan differ, so this precedes it.
+    Pass{"unify_repeated_subplans", UnifyRepeatedSubplans, PassKind::kRequired},
     // Normalize. Simplification exposes the filters that decide join types, and pushing them down exposes
     // more.
     kPrune,
     kSimplify,
     kPushFilters,
     kInline,
+    Pass{"remove_cleartext_barriers", RemoveCleartextBarriers, PassKind::kRequired, kNormalization},
     Pass{"merge_window_calls", MergeWindowCalls},
     kPrune,
     Pass{"inline_published_values", InlinePublishedValues, PassKind::kHeuristic},
@@ -185,21 +193,39 @@ constexpr std::array kPasses = {
     Pass{"expose_full_join_keys", ExposeFullJoinKeys},
     Pass{"reject_null_keys", RejectNullKeys, PassKind::kRequired},
     kPrune,
+    Pass{"finish_barriers", FinishBarriers, PassKind::kRequired},
+    Pass{"determine_local_results", DetermineLocalResults, PassKind::kRequired},
     Pass{"remove_tie_breakers", RemoveTieBreakers},
     Pass{"bound_needed_ranks", BoundNeededRanks},
     Pass{"check_cube_roots", CheckCubeRoots, PassKind::kRequired},
     Pass{"sum_band_matches", SumBandMatches},
 };
 
+// No pass has to know which subplans it may copy: one that copies an operator with several valid results runs
+// again, on a plan in which that operator has one (I9).
+PlanPtr ApplyRewrite(const Pass& pass, const PlanPtr& plan, PassContext& context) {
+  const auto try_rewrite = [&](const PlanPtr& input) -> PlanPtr {
+    context.column_origins.clear();
+    PlanPtr result = MakeProjection(pass.rewrite(input, context), plan->columns, {});
+    if (result == plan) return result;
+    VerifyPlan(result, context.analyzer.GetCatalog(), pass.name);
+    const CopiedResults copies = FindCopiedResults(result, context.column_origins, context.analyzer);
+    return copies.has_other_results ? nullptr : MarkReproducibleCalls(result, copies.cleartext_results);
+  };
+  PlanPtr result = try_rewrite(plan);
+  if (!result) result = try_rewrite(DetermineAllResults(plan, context));
+  Check(result != nullptr, "a pass has copied an operator that has several valid results");
+  return result;
+}
+
 PlanPtr RunPass(const Pass& pass, const PlanPtr& plan, const std::set<std::string>& disabled_passes,
                 PassContext& context) {
   if (disabled_passes.contains(std::string(pass.name))) return plan;
-  PlanPtr result = MakeProjection(pass.rewrite(plan, context), plan->columns, {});
+  PlanPtr result = ApplyRewrite(pass, plan, context);
   if (result == plan ||
       (pass.kind == PassKind::kHeuristic &&
        !context.decisions.ChooseBoolean({DecisionKind::kRewrite, std::string(pass.name)}, true)))
     return plan;
-  VerifyPlan(result, context.analyzer.GetCatalog(), pass.name);
   VerifyVisibility(plan, result, context.analyzer, pass.name);
   for (const Pass* cleanup : pass.cleanup) result = RunPass(*cleanup, result, disabled_passes, context);
   return result;

@@ -8,6 +8,16 @@
 #include "plan/expression_traits.h"
 
 namespace tercet {
+namespace {
+
+void RecordOrigins(const PlanPtr& original, const PlanPtr& copy, ColumnOrigins& origins) {
+  for (size_t index = 0; index < copy->columns.size(); ++index)
+    origins[copy->columns[index].id] = original->columns[index].id;
+  for (size_t index = 0; index < copy->inputs.size(); ++index)
+    RecordOrigins(original->inputs[index], copy->inputs[index], origins);
+}
+
+}  // namespace
 
 bool PassContext::ChooseRewrite(std::string_view name, const PlanPtr& plan, bool default_value) const {
   const ScannedColumns tables = ListScannedColumns(plan);
@@ -28,8 +38,14 @@ ExpressionPtr PassContext::AppendColumn(PlanPtr& plan, const ExpressionPtr& expr
   return MakeColumn(plan->columns[index]);
 }
 
-PlanPtr PassContext::CopyPlan(const PlanPtr& plan, Substitution& renaming) {
+PlanPtr PassContext::CopyPlan(const PlanPtr& plan) {
   PlanPtr copy = CopyWithFreshIds(plan, next_column_id);
+  RecordOrigins(plan, copy, column_origins);
+  return copy;
+}
+
+PlanPtr PassContext::CopyPlan(const PlanPtr& plan, Substitution& renaming) {
+  PlanPtr copy = CopyPlan(plan);
   for (size_t index = 0; index < plan->columns.size(); ++index) {
     renaming[plan->columns[index].id] = MakeColumn(copy->columns[index]);
   }

@@ -6,6 +6,7 @@
 // reveal nothing.
 #pragma once
 
+#include "plan/copy_verifier.h"
 #include "plan/decisions.h"
 #include "plan/plan_rewriting.h"
 #include "plan/properties.h"
@@ -30,7 +31,9 @@ struct PassContext {
 
   // Returns a column of `plan` that holds `expression`, after adding it to `plan` if necessary.
   ExpressionPtr AppendColumn(PlanPtr& plan, const ExpressionPtr& expression);
-  // Returns a copy of `plan` with fresh ColumnIds. `renaming` receives the copy of each output.
+  // Returns a copy of `plan` with fresh ColumnIds, and records their origins. Outputs correspond by position.
+  PlanPtr CopyPlan(const PlanPtr& plan);
+  // Likewise. `renaming` receives the copy of each output.
   PlanPtr CopyPlan(const PlanPtr& plan, Substitution& renaming);
   // Applies `rewrite`, inputs first, to each secret node whose operator is an OperatorType.
   template <typename OperatorType, typename Rewrite>
@@ -45,6 +48,7 @@ struct PassContext {
   Decisions& decisions;
   ColumnId next_column_id = 0;
   bool sums_band_matches = true;  // false if that pass is disabled, so that others must not rely on it
+  ColumnOrigins column_origins;   // of the copies that the current pass has made
 };
 
 }  // namespace tercet

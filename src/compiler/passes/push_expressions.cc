@@ -151,6 +151,7 @@ class ExpressionPusher {
   }
 
   ExpressionPtr PushThroughRowOperator(PlanPtr& plan, const ExpressionPtr& expression, PushScope scope) {
+    if (IsBarrier(plan) && scope != PushScope::kAllOperators) return nullptr;
     const auto* join = plan->GetIf<Join>();
     std::vector<PlanPtr> inputs = plan->inputs;
     for (size_t side = 0; side < inputs.size(); ++side) {

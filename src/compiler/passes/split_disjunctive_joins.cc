@@ -48,7 +48,7 @@ class DisjunctiveJoin {
         nulls[column.id] = MakeConstant({}, column.type);
       branches.push_back(MakeProjection(unmatched, plan_->columns, nulls));
     }
-    for (PlanPtr& branch : branches) branch = CopyWithFreshIds(branch, context_.next_column_id);
+    for (PlanPtr& branch : branches) branch = context_.CopyPlan(branch);
     return MakeNode(Union{}, std::move(branches), plan_->columns);
   }
 

@@ -56,7 +56,7 @@ PlanPtr UniteSignedPairs(const PairJoins& joins, const std::vector<ExpressionPtr
   };
   const PlanPtr all_pairs = MakeNode(added, {joins.all_pairs}, make_columns());
   const PlanPtr same_owner_pairs = MakeNode(subtracted, {joins.same_owner_pairs}, make_columns());
-  const PlanPtr copy = CopyWithFreshIds(same_owner_pairs, context.next_column_id);
+  const PlanPtr copy = context.CopyPlan(same_owner_pairs);
   return MakeNode(Union{}, {all_pairs, copy}, make_columns());
 }
 

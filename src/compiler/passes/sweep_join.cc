@@ -62,8 +62,7 @@ class Sweeper {
     columns.reserve(expressions.size());
     for (const ExpressionPtr& expression : expressions)
       columns.push_back(context_.MakeFreshColumn(expression->type));
-    return CopyWithFreshIds(MakeNode(Project{std::move(expressions)}, {input}, std::move(columns)),
-                            context_.next_column_id);
+    return context_.CopyPlan(MakeNode(Project{std::move(expressions)}, {input}, std::move(columns)));
   }
 
   PlanPtr MakeProbeRows() {

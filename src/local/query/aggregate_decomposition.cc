@@ -42,7 +42,8 @@ bool IsDecomposableSelection(AggregateCall call) {
 
 // True for a call that becomes an aggregation of its own.
 bool IsSeparable(const AggregateCall& call) {
-  return IsDecomposableDistinct(call) || IsCountableQuantile(call) || IsDecomposableSelection(call);
+  return call.is_reproducible || IsDecomposableDistinct(call) || IsCountableQuantile(call) ||
+         IsDecomposableSelection(call);
 }
 
 class AggregateDecomposer {
@@ -104,6 +105,7 @@ class AggregateDecomposer {
   PlanPtr AggregateSeparately(const PlanPtr& plan, AggregateCall call, const SqlType& type) {
     const Expressions& groups = std::get<Aggregate>(plan->op).groups;
     const PlanPtr& input = plan->inputs[0];
+    if (call.is_reproducible) return MakeAggregate(input, groups, call, type);
     std::vector<SortKey> order = DetachOrder(call);
     const ExpressionPtr& argument = call.arguments.front();
     const ExpressionPtr value =

@@ -11,6 +11,7 @@
 #include "local/query/scan_slices.h"
 #include "local/snapshot/row_validation.h"
 #include "plan/plan_rewriting.h"
+#include "plan/reproducible_calls.h"
 
 namespace tercet {
 namespace {
@@ -244,7 +245,9 @@ StagePlan PlanStages(const BatchPlan& batch, OwnerData data, LayoutColumns layou
   std::map<LocalPriority, std::set<size_t>> relations_by_priority;
   for (const auto& [layout, columns] : plan.layout_columns) {
     for (const size_t relation : GetLayoutRelations(batch.layouts[layout], columns)) {
-      relations[relation] = batch.relations.at(relation).plan;
+      const auto& [root, key_count] = batch.relations.at(relation);
+      // Each relation of a layout is a statement of its own, and all must agree on the keys (I9).
+      if (!relations.contains(relation)) relations[relation] = MakeKeysReproducible(root, key_count);
       relations_by_priority[plan.priorities.at(layout)].insert(relation);
     }
   }

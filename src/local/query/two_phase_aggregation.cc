@@ -6,12 +6,12 @@ namespace tercet {
 namespace {
 
 bool IsDecomposableCall(const AggregateCall& call) {
-  return !call.is_distinct && call.arguments.size() <= 1 &&
+  return !call.is_distinct && !call.is_reproducible && call.arguments.size() <= 1 &&
          (IsCount(call) || HasProperty(call.function, FunctionProperty::kSelfCombining));
 }
 
 bool IsVariance(const AggregateCall& call) {
-  return !call.is_distinct &&
+  return !call.is_distinct && !call.is_reproducible &&
          HasProperty(call.function, FunctionProperty::kVariance | FunctionProperty::kStandardDeviation);
 }
 

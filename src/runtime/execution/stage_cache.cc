@@ -22,13 +22,14 @@ void IgnoreDiskErrors(const std::function<void()>& function) {
   }
 }
 
-// Nothing unless the batch names the snapshot versions of all sources.
+// Nothing unless the batch names the snapshots of all sources.
 std::optional<std::string> ComputeEntryName(const CacheKey& key, const BatchSpec& spec) {
   std::string text = key.name;
   for (const std::string& table : key.sources) {
-    const auto* versions = FindValue(spec.versions, table);
-    if (versions == nullptr) return std::nullopt;
-    for (const auto& [owner, version] : *versions) text += fmt::format(" {} {}", owner, version);
+    const auto* snapshot_ids = FindValue(spec.snapshot_ids, table);
+    if (snapshot_ids == nullptr) return std::nullopt;
+    for (const auto& [owner, id] : *snapshot_ids)
+      text += fmt::format("\nsnapshot {:?} {:?} {:?}", table, owner, id);
   }
   return ComputeSha256Hex(text);
 }

@@ -199,7 +199,12 @@ void BatchExecutor::StartBatch(const LoggedBatch& logged_batch) {
   VerifyPlan(batch, *plan);
   BatchSpec spec{batch.batch_id, MakeCatalog(context_.federation, input.catalog), input.queries,
                  input.options};
-  spec.versions = batch.versions;
+  context_.log.ReadState([&](const LogState& state) {
+    for (const auto& [table, parts] : batch.versions) {
+      for (const auto& [owner, version] : parts)
+        spec.snapshot_ids[table][owner] = state.GetSnapshots().at(version).record->snapshot_id;
+    }
+  });
   for (const auto& [table, snapshot_id] : ListOwnSnapshots(context_, batch, ListPlannedQueries(batch))) {
     try {
       spec.snapshots[table] = replicas_.LoadSnapshot(snapshot_id);

@@ -18,7 +18,10 @@ class StageCacheTest : public testing::Test {
 
   // Has room for one entry besides the one in use.
   StageCache OpenCache(uint64_t version) {
-    return {directory_.GetPath(), graph_, {.versions = {{"table", {{"a", version}}}}}, kSectionBytes * 3 / 2};
+    return {directory_.GetPath(),
+            graph_,
+            {.snapshot_ids = {{"table", {{"a", std::to_string(version)}}}}},
+            kSectionBytes * 3 / 2};
   }
 
   // Makes the entry that is saved last the most recently used one.

@@ -1,0 +1,8 @@
+# Bug 35: a cached index pairs customers with other customers' rows
+
+- **Found by** an independent test of execution at real sizes, by a model.
+- **Symptom.** A report with `HAVING sum(amount) <> 0` on a `DOUBLE` ran alone and then in a larger batch. The second answer paired 14,919 of 29,998 customers with another customer's values.
+- **Cause.** The cache names an index by the key list's plan and snapshots. The other batch shared the scan, added in another order and lost one key, so all later rows shifted under the old permutation.
+- **Fix.** A key list is a function of the snapshots' rows (bug 36). The names of all cache entries changed (bug 48), so no entry of an earlier release is read.
+- **Test.** `operators.cached_index_of_unstable_key_list`.
+- **Cost.** That of bug 36.

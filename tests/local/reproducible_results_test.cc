@@ -1,0 +1,130 @@
+// A subplan with several valid results has one result per query (I9).
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <ranges>
+
+#include "tests/local/support/example_federation.h"
+#include "tests/local/support/sql_batch.h"
+
+namespace tercet {
+namespace {
+
+constexpr int kKeyCount = 6;
+constexpr int kRowCount = 600;  // of each owner
+
+// In each row, p + q = 100. The sum of the amounts depends on their order.
+class ReproducibleResultsTest : public ::testing::TestWithParam<size_t> {
+ protected:
+  ReproducibleResultsTest()
+      : federation_(
+            MakeFederation("CREATE TABLE t (bank INTEGER NOT NULL, id INTEGER, k INTEGER, name VARCHAR, "
+                           "tie INTEGER, p INTEGER, q INTEGER, amount DOUBLE);",
+                           "[tables.t]\nowners = ['a', 'b']\nallow_row_level_release = true\n"
+                           "owner_column = { name = 'bank', values = { a = 1, b = 2 } }\n"),
+            GetParam()) {
+    federation_.SetBucketScale(1000);
+    for (const auto& [owner, bank] : {std::pair("a", 1), std::pair("b", 2)}) {
+      federation_.AddQuery(
+          "t", owner,
+          fmt::format("SELECT {0}, i, i % {1}, 'n' || i % {1}, i // 7 % 2, h % 99 + 1, 99 - h % 99, "
+                      "h % 100003 / 100 FROM (SELECT i, (i * i + {0}) * 7919 h FROM range({2}) "
+                      "r(i))",
+                      bank, kKeyCount, kRowCount));
+    }
+  }
+
+  // `expected` has the one value of each query's answer.
+  void ExpectAnswers(const std::vector<std::pair<std::string, SqlValue>>& expected) {
+    std::vector<std::string> queries;
+    std::ranges::copy(expected | std::views::keys, std::back_inserter(queries));
+    const std::vector<SqlResult> results = RunSqlBatch(federation_, federation_.GetCatalog(), queries, {});
+    for (size_t index = 0; index < queries.size(); ++index) {
+      EXPECT_EQ(results[index].refusal, std::nullopt) << queries[index];
+      EXPECT_EQ(results[index].answer.rows.rows, std::vector<SqlRow>{{expected[index].second}})
+          << queries[index];
+    }
+  }
+
+  TestFederation federation_;
+};
+
+TEST_P(ReproducibleResultsTest, ReferencesToAFloatingPointAggregateAgree) {
+  std::vector<std::pair<std::string, SqlValue>> expected;
+  for (const auto& [groups, count] : {std::pair("k", kKeyCount), std::pair("bank, k", 2 * kKeyCount)}) {
+    for (const char* call : {"sum(amount)", "avg(amount)", "var_pop(amount)"}) {
+      expected.emplace_back(
+          fmt::format("WITH r AS (SELECT {} a, count(DISTINCT p) b FROM t GROUP BY {}) "
+                      "SELECT count(*) FILTER (b % 1000 > 0) FROM r WHERE a IN (SELECT a FROM r)",
+                      call, groups),
+          BigInt(count));
+    }
+  }
+  ExpectAnswers(expected);
+}
+
+TEST_P(ReproducibleResultsTest, RepeatedTextAgrees) {
+  ExpectAnswers(
+      {{"SELECT count(m) FROM (SELECT median(p) m FROM t WHERE id < 90 GROUP BY k HAVING sum(amount) IN "
+        "(SELECT sum(amount) FROM t WHERE id < 90 GROUP BY k))",
+        BigInt(kKeyCount)}});
+}
+
+TEST_P(ReproducibleResultsTest, OwnersEvaluateAFunctionOfTheGroupsForOneReference) {
+  ExpectAnswers(
+      {{"WITH r AS (SELECT name, sum(amount) a FROM t GROUP BY name) "
+        "SELECT count(DISTINCT md5(name)) FROM r WHERE a IN (SELECT a FROM r)",
+        BigInt(kKeyCount)}});
+}
+
+// The window becomes a join with an aggregate of a copy of its input.
+TEST_P(ReproducibleResultsTest, ACopyThatAPassMakesAgrees) {
+  std::vector<std::pair<std::string, SqlValue>> expected;
+  for (const auto& [groups, count] : {std::pair("k", kKeyCount), std::pair("bank, k", 2 * kKeyCount)}) {
+    expected.emplace_back(
+        fmt::format("SELECT count(n + b) FROM (SELECT b, count(*) OVER (PARTITION BY a) n FROM (SELECT "
+                    "sum(amount) a, median(p) b FROM t WHERE id < 90 GROUP BY {}))",
+                    groups),
+        BigInt(count));
+  }
+  ExpectAnswers(expected);
+}
+
+TEST_P(ReproducibleResultsTest, ReferencesToTiedRowsAgree) {
+  const std::vector<std::pair<const char*, int>> relations = {
+      {"FROM t ORDER BY tie LIMIT 3", 3},
+      {"FROM t WHERE bank = 1 LIMIT 5", 5},
+      {"SELECT DISTINCT ON (k) * FROM t ORDER BY tie", kKeyCount},
+      {"FROM t QUALIFY row_number() OVER (PARTITION BY bank, k ORDER BY tie) = 1", 2 * kKeyCount},
+      {"FROM (VALUES (1, 30, 70), (1, 10, 90), (1, 80, 20)) v(tie, p, q) ORDER BY tie LIMIT 1", 1}};
+  std::vector<std::pair<std::string, SqlValue>> expected;
+  expected.reserve(relations.size());
+  for (const auto& [relation, count] : relations) {
+    expected.emplace_back(
+        fmt::format("WITH r AS ({}) SELECT (SELECT sum(p) FROM r) + (SELECT sum(q) FROM r)", relation),
+        BigInt(100 * count));
+  }
+  ExpectAnswers(expected);
+}
+
+TEST_P(ReproducibleResultsTest, TheSmallestValueBreaksTheTiesOfAnOwnersArgMax) {
+  ExpectAnswers(
+      {{"SELECT count(*) FROM (SELECT 1 FROM t GROUP BY bank, k HAVING arg_max(p, tie) = min(p) FILTER (tie "
+        "= 1) "
+        "AND arg_min(q, tie) = min(q) FILTER (tie = 0))",
+        BigInt(2 * kKeyCount)}});
+}
+
+// The filter moves into one copy, which shifts the rows of the other partitions in DuckDB's segment tree.
+TEST_P(ReproducibleResultsTest, RunningSumsDoNotDependOnOtherPartitions) {
+  ExpectAnswers(
+      {{"WITH r AS (SELECT bank, id, k, sum(amount) OVER (PARTITION BY bank, k ORDER BY id) a FROM t) "
+        "SELECT count(*) FROM (SELECT bank, id, a FROM r WHERE k IN (1, 4)) x JOIN r USING (bank, id) "
+        "WHERE x.a = r.a",
+        BigInt(2 * 2 * kRowCount / kKeyCount)}});
+}
+
+INSTANTIATE_TEST_SUITE_P(WorkerCounts, ReproducibleResultsTest, ::testing::Values(1, 4));
+
+}  // namespace
+}  // namespace tercet

@@ -1,0 +1,95 @@
+#include "plan/reproducible_calls.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+#include "common/duckdb.h"
+#include "plan/canonical_plan.h"
+#include "plan/sql_printer.h"
+
+namespace tercet {
+namespace {
+
+// The table t has the columns `partition`, `position` and `value`.
+class ReproducibleCallsTest : public ::testing::Test {
+ protected:
+  PlanPtr MakeWindow(Function function, const WindowFrame& frame) const {
+    const Window window{{MakeColumn(columns_[0])},
+                        {{MakeColumn(columns_[1])}},
+                        {{{function, {MakeColumn(columns_[2])}}, frame}}};
+    std::vector<PlanColumn> columns = columns_;
+    columns.push_back(result_);
+    return MakeNode(window, {scan_}, columns);
+  }
+
+  // The results of partition 0, by position.
+  std::vector<SqlRow> QueryResults(const PlanPtr& plan) {
+    return connection_
+        .QueryRows(fmt::format("SELECT c3 FROM ({} OFFSET 0) WHERE c0 = 0 ORDER BY c1", PrintPlan(plan)))
+        .rows;
+  }
+
+  const std::vector<PlanColumn> columns_ = {{0, kBigintType}, {1, kBigintType}, {2, kDoubleType}};
+  const PlanColumn result_{3, kDoubleType};
+  const PlanPtr scan_ = MakeNode(Scan{"t", {0, 1, 2}}, {}, columns_);
+  const std::vector<WindowFrame> frames_ = {
+      {}, {.is_range = false, .start = -40}, {.start = 0, .end = std::nullopt}, {.end = std::nullopt}};
+  DuckDbConnection connection_{DuckDbDatabase()};
+};
+
+TEST_F(ReproducibleCallsTest, WindowResultsDoNotDependOnOtherPartitions) {
+  for (const int row_count : {50, 300}) {
+    for (const Function function : {Function::kSum, Function::kAvg, Function::kVarPop}) {
+      for (const WindowFrame& frame : frames_) {
+        connection_.Execute(
+            fmt::format("CREATE OR REPLACE TABLE t AS SELECT 0::BIGINT p, i, (i * i * 7919 % 100003) / 100 "
+                        "FROM range({}) r(i)",
+                        row_count));
+        const PlanPtr plan = MarkReproducibleCalls(MakeWindow(function, frame), {result_.id});
+        const std::vector<SqlRow> expected = QueryResults(plan);
+        connection_.Execute("INSERT INTO t SELECT -1 - i // 3, i, 1 FROM range(1001) r(i)");
+        EXPECT_EQ(QueryResults(plan), expected);
+      }
+    }
+  }
+}
+
+TEST_F(ReproducibleCallsTest, WindowSumsAreAccurateForAllMagnitudes) {
+  for (const char* value :
+       {"-i / 7", "pow(2, i - 170) * 1.1", "pow(10, 2 * i - 310)", "if(i < 5 OR i % 3 = 0, NULL, i)",
+        "if(i = 200, 1e300, 0.1)", "CASE i WHEN 100 THEN 'inf'::DOUBLE WHEN 200 THEN '-inf' ELSE 0 END"}) {
+    connection_.Execute(fmt::format(
+        "CREATE OR REPLACE TABLE t AS SELECT 0::BIGINT p, i, ({})::DOUBLE FROM range(300) r(i)", value));
+    for (const WindowFrame& frame : frames_) {
+      const PlanPtr plan = MakeWindow(Function::kSum, frame);
+      const std::vector<SqlRow> expected = QueryResults(plan);
+      const std::vector<SqlRow> actual = QueryResults(MarkReproducibleCalls(plan, {result_.id}));
+      for (size_t row = 0; row < expected.size(); ++row) {
+        const auto* sum = std::get_if<double>(expected[row].data());
+        if (sum != nullptr && std::isnan(*sum)) {
+          EXPECT_TRUE(std::isnan(std::get<double>(actual[row][0]))) << value;
+        } else if (sum != nullptr && std::isfinite(*sum)) {
+          EXPECT_NEAR(std::get<double>(actual[row][0]), *sum, 1e-13 * std::abs(*sum)) << value;
+        } else {
+          EXPECT_EQ(actual[row], expected[row]) << value;
+        }
+      }
+    }
+  }
+}
+
+TEST_F(ReproducibleCallsTest, OnlyCallsThatAffectRowsOrKeysAreMarked) {
+  const PlanPtr window = MakeWindow(Function::kSum, {});
+  const auto is_marked = [](const PlanPtr& relation) {
+    return GetFingerprint(MakeKeysReproducible(relation, 1)) != GetFingerprint(relation);
+  };
+  EXPECT_FALSE(is_marked(SelectColumns(window, {1, result_.id})));
+  EXPECT_TRUE(is_marked(SelectColumns(window, {result_.id, 1})));
+  EXPECT_TRUE(is_marked(MakeFilter(
+      window, MakePredicate(Function::kLess, {MakeColumn(result_), MakeConstant(1.0, kDoubleType)}))));
+}
+
+}  // namespace
+}  // namespace tercet
