@@ -155,8 +155,8 @@ int main(int argc, char** argv) {
   app.add_option("--timeout-seconds", options.timeout_seconds, "Per seed");
   using enum tercet::ScenarioKind;
   const std::map<std::string, tercet::ScenarioKind> kinds = {
-      {"secret", kSecret}, {"one-owner", kOneOwner}, {"large", kLarge}};
-  app.add_option("--kind", options.kind, "Of every seed; by default, 8 of 10 seeds are secret")
+      {"secret", kSecret}, {"one-owner", kOneOwner}, {"large", kLarge}, {"invariant", kInvariant}};
+  app.add_option("--kind", options.kind, "Of every seed; by default, 6 of 10 seeds are secret")
       ->transform(CLI::CheckedTransformer(kinds));
   app.add_option("--query", options.query_index, "Run only the query with this index")
       ->check(CLI::Range(size_t{0}, tercet::kScenarioQueryCount - 1));

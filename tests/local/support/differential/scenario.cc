@@ -12,6 +12,7 @@
 #include "secure/windows/window_method.h"
 #include "tests/compiler/support/random_query.h"
 #include "tests/compiler/support/reference_comparison.h"
+#include "tests/local/support/differential/random_invariant.h"
 #include "tests/local/support/differential/random_select.h"
 #include "tests/local/support/size_bounds.h"
 #include "tests/local/support/sql_batch.h"
@@ -55,11 +56,24 @@ void AddOptimizerQueries(RandomSource& random, Scenario& scenario) {
   AddQueries(random, [&] { return GenerateRandomQuery(random.DrawBelow(UINT32_MAX)); }, scenario);
 }
 
-void AddSchemaQueries(RandomSource& random, const DataSetOptions& options, Scenario& scenario) {
-  const RandomDataSet data_set = GenerateDataSet(random, options);
+void SetDataSet(const RandomDataSet& data_set, Scenario& scenario) {
   scenario.schema_sql = data_set.schema_sql;
   scenario.federation_toml = data_set.federation_toml;
   scenario.data_sql = data_set.data_sql;
+}
+
+// Several buckets change the order in which owners add and select their rows.
+void AddInvariantQueries(RandomSource& random, Scenario& scenario) {
+  SetDataSet(GenerateInvariantDataSet(random), scenario);
+  scenario.worker_count = random.DrawOption<size_t>({1, 2, 4});
+  scenario.bucket_scale = 10'000;
+  while (scenario.queries.size() < kScenarioQueryCount)
+    scenario.queries.push_back(GenerateInvariantSelect(random));
+}
+
+void AddSchemaQueries(RandomSource& random, const DataSetOptions& options, Scenario& scenario) {
+  const RandomDataSet data_set = GenerateDataSet(random, options);
+  SetDataSet(data_set, scenario);
   if (!options.IsLarge())
     AddQueries(random, [&] { return GenerateSelect(random, data_set.tables); }, scenario);
   while (scenario.queries.size() < kScenarioQueryCount)
@@ -103,6 +117,7 @@ class ScenarioRunner {
       : options_(scenario.options),
         data_set_(LoadSqlDataSet(directory / "federation.toml", directory / "data.sql")),
         federation_(data_set_.catalog.federation, scenario.worker_count) {
+    federation_.SetBucketScale(scenario.bucket_scale);
     AddSnapshots(data_set_, federation_);
     catalog_ = federation_.GetCatalog();
     catalog_.federation.limits.max_bytes = kMaxQueryBytes;
@@ -152,6 +167,7 @@ class ScenarioRunner {
 
 ScenarioKind GetDefaultKind(uint64_t seed) {
   if (seed % 10 == 4) return ScenarioKind::kOneOwner;
+  if (seed % 10 >= 8) return ScenarioKind::kInvariant;
   return seed % 10 == 5 ? ScenarioKind::kLarge : ScenarioKind::kSecret;
 }
 
@@ -163,6 +179,8 @@ Scenario GenerateScenario(uint64_t seed, ScenarioKind kind) {
     const bool has_row_groups = random.DrawPercent(20);
     scenario.worker_count = has_row_groups ? 1 : random.DrawOption<size_t>({2, 4, 8});
     AddSchemaQueries(random, {has_row_groups ? 140'000U : 17'000U, true}, scenario);
+  } else if (kind == ScenarioKind::kInvariant) {
+    AddInvariantQueries(random, scenario);
   } else if (random.DrawPercent(15) && kind == ScenarioKind::kSecret) {
     AddOptimizerQueries(random, scenario);
   } else {

@@ -25,16 +25,18 @@ struct Scenario {
   uint64_t row_bound_factor = 1;
   bool has_approved_sizes = false;  // see AddExactSizeBounds
   uint64_t max_task_rows = Limits().max_task_rows;
-  size_t worker_count = 1;  // of each owner
+  size_t worker_count = 1;    // of each owner
+  uint64_t bucket_scale = 1;  // see TestFederation::SetBucketScale
 };
 
 enum class ScenarioKind {
-  kSecret,    // up to 50 rows per part, at several owners
-  kOneOwner,  // as few rows, all at one owner
-  kLarge,     // one owner's tables, in several segments or row groups
+  kSecret,     // up to 50 rows per part, at several owners
+  kOneOwner,   // as few rows, all at one owner
+  kLarge,      // one owner's tables, in several segments or row groups
+  kInvariant,  // the queries of random_invariant.h
 };
 
-// Of ten consecutive seeds, eight are kSecret.
+// Of ten consecutive seeds, six are kSecret.
 ScenarioKind GetDefaultKind(uint64_t seed);
 Scenario GenerateScenario(uint64_t seed, ScenarioKind kind);
 // Writes a data set in the format of tests/sql/.
