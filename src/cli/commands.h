@@ -24,6 +24,7 @@ void AddBatchCommands(CLI::App& app);       // submit, status, cancel, fetch, ru
 void AddInspectionCommands(CLI::App& app);  // audit, doctor
 void AddPurgeCommand(CLI::App& app);
 void AddPolicyCommands(CLI::App& app);
+void AddRetireWorkerCommand(CLI::App& app);
 void AddTokenCommand(CLI::App& app);
 void AddDevCommands(CLI::App& app);
 

@@ -36,6 +36,7 @@ void AddCommands(CLI::App& app) {
   AddPurgeCommand(app);
   AddPolicyCommands(app);
   AddInspectionCommands(app);
+  AddRetireWorkerCommand(app);
   AddTokenCommand(app);
   AddDevCommands(app);
 }

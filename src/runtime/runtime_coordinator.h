@@ -85,6 +85,9 @@ struct LocalJobRequest {
   std::vector<std::string> source_file_workers;  // worker names, indexed by LocalTask::source_file
   // By task: it runs on one of these workers, unless none of them is usable.
   std::map<size_t, std::set<std::string>> preferred_workers;
+  // The job fails with an EnvironmentError once, for this long, no task has finished while one has kept
+  // failing or has had no worker. By default it waits without limit.
+  std::optional<std::chrono::milliseconds> stall_timeout;
 };
 
 // Thread-safe. Stop the transport before destroying this object.

@@ -2,10 +2,14 @@
 #pragma once
 
 #include <chrono>
+#include <string_view>
 
 namespace tercet {
 
 using RuntimeClock = std::chrono::steady_clock;
+
+// Starts an EnvironmentError that was thrown only after a timeout without progress.
+inline constexpr std::string_view kStallMessage = "no progress for ";
 
 struct RuntimeTimeouts {
   std::chrono::milliseconds heartbeat_interval{250};

@@ -94,11 +94,26 @@ class Checker:
         return sorted({violation for check in checks for violation in check()})
 
     def list_possible_generations(self, owner: str, version: int) -> list[int]:
-        """A version that no client saw confirmed belongs to a request whose response was lost."""
+        """A version that no client saw confirmed belongs to a request whose response was lost.
+
+        It cannot be that of a request that had ended before an earlier version's confirmed request started.
+        """
         if version in self.confirmed_snapshots:
             return [self.confirmed_snapshots[version].request["generation"]]
         requests = [event for event in self.select_events("snapshot add") if event.organization == owner]
-        return [event.request["generation"] for event in requests if event.exit_code != 0]
+        min_end_time = max(
+            (
+                event.start_time
+                for earlier_version, event in self.confirmed_snapshots.items()
+                if earlier_version < version and event.organization == owner
+            ),
+            default=0,
+        )
+        return [
+            event.request["generation"]
+            for event in requests
+            if event.exit_code != 0 and event.end_time >= min_end_time
+        ]
 
     def check_answers(self) -> Iterator[Violation]:
         @cache

@@ -77,6 +77,23 @@ def generate_memory_schedule(seed: int, fault_seconds: float) -> list[Episode]:
     return schedule
 
 
+def generate_restart_schedule(seed: int, fault_seconds: float) -> list[Episode]:
+    """In each episode, every organization's coordinator restarts while one of its workers is down.
+
+    The other worker then loses its disk, and with it any snapshot that was confirmed with one replica.
+    """
+    generator = random.Random(f"{seed} restart faults")
+    schedule: list[Episode] = []
+    while sum(fault.duration_seconds for episode in schedule for fault in episode) < fault_seconds:
+        stopped, wiped = generator.sample(["worker1", "worker2"], 2)
+        episode = [Fault("kill", f"{name}/{stopped}", 0) for name in ORGANIZATIONS]
+        episode += [Fault("restart", f"{name}/coordinator", 0) for name in ORGANIZATIONS[1:]]
+        episode.append(Fault("restart", f"{ORGANIZATIONS[0]}/coordinator", 10))
+        episode.append(Fault("wipe", ",".join(f"{name}/{wiped}" for name in ORGANIZATIONS), 0))
+        schedule.append(episode)
+    return schedule
+
+
 def corrupt_files(directory: Path, generator: random.Random) -> None:
     """Overwrite 16 bytes of, truncate or delete about half of the files."""
     for path in sorted(path for path in directory.rglob("*") if path.is_file()):

@@ -79,6 +79,15 @@ def test_attempt_on_an_unpinned_snapshot_gives_a_wrong_answer(events):
     assert find_violation_kinds(events) == {"wrong_answer"}
 
 
+def test_interrupted_delivery_cannot_follow_a_later_confirmed_one(events):
+    last = find_last_event(events, "snapshot add", "north")
+    interrupted = replace(last, request={"generation": 1000}, exit_code=None, output="")
+    events.append(replace(interrupted, end_time=last.end_time + 1))
+    assert 1000 in Checker(events).list_possible_generations("north", 1 << 40)
+    events[-1] = replace(interrupted, start_time=0, end_time=1)
+    assert 1000 not in Checker(events).list_possible_generations("north", 1 << 40)
+
+
 def test_missing_batch_is_a_lost_acceptance(events):
     edit_final_batch(events, lambda batches, batch: batches.remove(batch))
     assert find_violation_kinds(events) == {"lost_acceptance"}

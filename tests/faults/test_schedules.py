@@ -3,7 +3,7 @@
 import pytest
 
 from checker import Checker
-from faults import generate_memory_schedule, generate_schedule
+from faults import generate_memory_schedule, generate_restart_schedule, generate_schedule
 from history import read_history
 from schedule import run_schedule
 
@@ -18,6 +18,11 @@ def test_memory_exhaustion_keeps_the_promises_with_the_index_cache(executable, t
     history = run_schedule(executable, tmp_path / "run", 1, generate_memory_schedule(1, fault_seconds=10))
     assert Checker(read_history(history)).find_violations() == []
     assert any("event=cache_imported" in log.read_text(errors="replace") for log in tmp_path.rglob("*.log"))
+
+
+def test_coordinator_restart_beside_a_stopped_worker_keeps_the_promises(executable, tmp_path):
+    history = run_schedule(executable, tmp_path / "run", 1, generate_restart_schedule(1, fault_seconds=10))
+    assert Checker(read_history(history)).find_violations() == []
 
 
 def test_seed_determines_the_schedule():

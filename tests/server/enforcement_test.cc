@@ -110,14 +110,15 @@ TEST_F(EnforcementTest, OtherOrganizationsAndRolesReachNeitherSnapshotsNorAnswer
                         const nlohmann::json& body) {
     caller->Call(GetEndpoint(node), method.type, EncodeBody(body));
   };
-  EXPECT_NO_THROW(call(MakeCaller("west/coordinator"), "west/worker1", kGetInventory, nullptr));
-  EXPECT_THROW(call(MakeCaller("west", Role::kOwner), "west/worker1", kGetInventory, nullptr), UserError);
+  EXPECT_NO_THROW(call(MakeCaller("west/coordinator"), "west/worker1", kGetInventory, WorkerRoster()));
+  EXPECT_THROW(call(MakeCaller("west", Role::kOwner), "west/worker1", kGetInventory, WorkerRoster()),
+               UserError);
   EXPECT_THROW(call(MakeCaller("west", Role::kAnalyst), "west/worker1", kRemoveUpload, "upload"), UserError);
   EXPECT_THROW(
       call(MakeCaller("auditor/worker1"), "auditor/coordinator", kFetch, FetchRequest{"night", "total"}),
       UserError);
   // The caller's own egress gate stops these, before the callee's check of the organization.
-  EXPECT_THROW(call(MakeCaller("office/coordinator"), "west/worker1", kGetInventory, nullptr),
+  EXPECT_THROW(call(MakeCaller("office/coordinator"), "west/worker1", kGetInventory, WorkerRoster()),
                std::exception);
   EXPECT_THROW(
       call(MakeCaller("office", Role::kOwner), "auditor/coordinator", kFetch, FetchRequest{"night", "total"}),

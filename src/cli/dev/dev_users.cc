@@ -7,6 +7,7 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
+#include "cli/organization_directory.h"
 #include "common/crypto.h"
 #include "common/error.h"
 #include "common/files.h"
@@ -88,6 +89,19 @@ fs::path GetAnswerPath(const fs::path& output_directory, const std::string& quer
   return output_directory / (query_name + ".csv");
 }
 
+// Those that an earlier start with more workers has left in the state directory.
+void RetireSurplusWorkers(Client& client, const DevFederationOptions& options) {
+  const fs::path directory = options.state_directory / client.GetOrganization();
+  for (size_t index = options.worker_count; fs::exists(GetConfigPath(directory, GetWorkerName(index)));
+       ++index) {
+    try {
+      client.RetireWorker(GetWorkerName(index));
+    } catch (const UserError& error) {
+      spdlog::debug("event=worker_not_retired cause={:?}", error.what());  // the coordinator never knew it
+    }
+  }
+}
+
 // Returns the number of released queries.
 size_t WriteAnswers(Client& client, const BatchStatus& status, const fs::path& output_directory) {
   std::vector<std::string> released_names;
@@ -122,6 +136,7 @@ DevUsers::DevUsers(DevFederation& federation) : federation_(federation) {
     std::unique_ptr<Client>& client = clients_.at(organizations_[index]);
     client = std::make_unique<Client>(federation.GetUserConfigPath(organizations_[index]));
     client->WaitUntilReady(federation.GetOptions().worker_count);
+    RetireSurplusWorkers(*client, federation.GetOptions());
   });
 }
 

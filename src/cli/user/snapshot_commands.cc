@@ -87,7 +87,7 @@ void PruneSnapshots(Client& client, const std::string& table, const RetentionRul
       std::cout << fmt::format("kept {}: an unfinished batch or an approval pins it\n", name);
       continue;
     }
-    if (!is_dry_run) client.DropSnapshot(snapshot.version);
+    if (!is_dry_run) client.PruneSnapshot(snapshot.version);
     std::cout << fmt::format("{} {}\n", is_dry_run ? "would drop" : "dropped", name);
   }
 }
@@ -131,6 +131,7 @@ std::vector<AddSnapshotRequest> MakeAddRequests(const AddOptions& options, const
     const TableDefinition& table = get_table(entry.table);
     AddSnapshotRequest& request = requests.emplace_back(options.request);
     request.table = table.name;
+    request.covers_all_tables = !options.table_directories.empty();
     (is_on_workers ? request.worker_patterns : request.files) = entry.files;
     for (const std::string& name : options.appended_tables)
       request.is_append |= get_table(name).name == table.name;
@@ -244,6 +245,10 @@ void AddChangeOptions(CLI::App& command, AddOptions& options) {
   command
       .add_flag("--allow-duplicate-files", options.request.allows_duplicate_files,
                 "Read each of several files with equal content")
+      ->group(group);
+  command
+      .add_flag("--allow-same-date", options.request.allows_same_date,
+                "Append, although rows were already appended for the --as-of date")
       ->group(group);
 }
 

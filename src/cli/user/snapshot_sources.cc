@@ -5,16 +5,41 @@
 
 #include <algorithm>
 #include <chrono>
+#include <set>
 #include <sstream>
 
 #include "common/ascii.h"
 #include "common/error.h"
 #include "local/snapshot/source_paths.h"
+#include "local/snapshot/source_reader.h"
 #include "local/snapshot/table_columns.h"
 
 namespace tercet {
 
 namespace fs = std::filesystem;
+
+namespace {
+
+// Throws UserError wherever the table's files may be present, and would be omitted.
+bool HasTableDirectory(const fs::path& directory, const std::string& table) {
+  std::error_code error;
+  std::optional<fs::path> similar_path;
+  for (fs::directory_iterator entry(directory, error); !error && entry != fs::directory_iterator();
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    if (name == table && fs::is_directory(entry->path(), error)) return true;
+    if (error) throw UserError(fmt::format("cannot read {}: {}", entry->path().string(), error.message()));
+    if (ConvertToLowerCase(name.substr(0, name.find('.'))) == ConvertToLowerCase(table) &&
+        (name.size() == table.size() || IsCsvFile(name) || name.ends_with(".parquet")))
+      similar_path = entry->path();
+  }
+  if (error) throw UserError(fmt::format("cannot read {}: {}", directory.string(), error.message()));
+  if (!similar_path) return false;
+  throw UserError(fmt::format("{} is not read as table {}; move its files into the subdirectory {}",
+                              similar_path->string(), table, (directory / table).string()));
+}
+
+}  // namespace
 
 std::vector<std::string> ExpandDirectories(const std::vector<std::string>& paths) {
   std::vector<std::string> files;
@@ -27,13 +52,16 @@ std::vector<std::string> ExpandDirectories(const std::vector<std::string>& paths
 std::vector<TableFiles> FindTableFiles(const Federation& federation, const std::string& organization,
                                        const std::vector<std::string>& directories, bool is_on_workers) {
   std::vector<TableFiles> tables;
+  std::set<std::string> unused_directories(directories.begin(), directories.end());
   for (const auto& [name, table] : federation.tables) {
     if (table.is_public ? table.publisher != organization
                         : std::ranges::count(table.owners, organization) == 0)
       continue;
     std::vector<std::string> paths;
-    for (const fs::path directory : directories) {
-      if (is_on_workers || fs::is_directory(directory / name)) paths.push_back(directory / name);
+    for (const std::string& directory : directories) {
+      if (!is_on_workers && !HasTableDirectory(directory, name)) continue;
+      paths.push_back(fs::path(directory) / name);
+      unused_directories.erase(directory);
     }
     if (paths.empty()) {
       throw UserError(
@@ -42,6 +70,10 @@ std::vector<TableFiles> FindTableFiles(const Federation& federation, const std::
                       organization, name, name, fmt::join(directories, " or ")));
     }
     tables.push_back({name, is_on_workers ? paths : ExpandDirectories(paths)});
+  }
+  if (!tables.empty() && !unused_directories.empty()) {
+    throw UserError(fmt::format("the directory {} has no subdirectory for a table of {}",
+                                *unused_directories.begin(), organization));
   }
   return tables;
 }

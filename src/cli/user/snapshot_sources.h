@@ -18,7 +18,8 @@ struct TableFiles {
 };
 
 // The files DIRECTORY/TABLE/* of each table that `organization` owns or publishes, or if `is_on_workers`,
-// patterns for them. Throws UserError if a table has no subdirectory in any of the local `directories`.
+// patterns for them. Throws UserError if a table has no subdirectory in any of the local `directories`,
+// or if one of those is unreadable or has no table.
 std::vector<TableFiles> FindTableFiles(const Federation& federation, const std::string& organization,
                                        const std::vector<std::string>& directories, bool is_on_workers);
 

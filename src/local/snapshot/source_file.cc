@@ -115,7 +115,8 @@ SourceFile InspectSourceFile(const TableDefinition& table, const std::filesystem
                       table, options.original_path.empty() ? path.string() : options.original_path)};
   std::string partition;
   for (const auto& [name, value] : file.partition_values) partition += fmt::format("{}={}/", name, value);
-  file.content_hash = HashFileContent(path, partition);
+  file.file_hash = HashFileContent(path, partition);
+  file.content_hash = IsCsvFile(path) ? HashDecompressedContent(path, partition) : file.file_hash;
   const std::filesystem::path scratch_directory = options.scratch_directory;
   RunWithDatabase(scratch_directory.empty() ? std::filesystem::temp_directory_path() : scratch_directory, {},
                   [&](TaskDatabase& database) {

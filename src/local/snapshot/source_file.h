@@ -22,7 +22,8 @@ struct SourceFile {
   // scheduling.
   std::map<uint64_t, uint64_t> hot_key_row_counts;
   std::string version;        // GetFileVersion before the inspection
-  uint64_t content_hash = 0;  // of the bytes and of `partition_values`
+  uint64_t content_hash = 0;  // of the bytes, decompressed if it is CSV, and of `partition_values`
+  uint64_t file_hash = 0;     // likewise without decompression, as the snapshots of earlier releases list it
   // From directories named NAME=VALUE, for the table's columns. By lower-case name, and still
   // percent-encoded.
   std::map<std::string, std::string> partition_values;

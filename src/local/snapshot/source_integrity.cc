@@ -98,6 +98,16 @@ uint64_t HashFileContent(const std::filesystem::path& path, std::string_view pre
   return hash;
 }
 
+uint64_t HashDecompressedContent(const std::filesystem::path& path, std::string_view prefix) {
+  uint64_t hash = XXH3_64bits(prefix.data(), prefix.size());
+  std::string buffer;  // the hash depends on the boundaries of the blocks
+  ReadDecompressedFile(path, [&](std::string_view bytes) {
+    for (buffer += bytes; buffer.size() >= kBufferBytes; buffer.erase(0, kBufferBytes))
+      hash = XXH3_64bits_withSeed(buffer.data(), kBufferBytes, hash);
+  });
+  return XXH3_64bits_withSeed(buffer.data(), buffer.size(), hash);
+}
+
 std::string GetFileVersion(const std::filesystem::path& path) {
   struct stat status{};
   if (stat(path.c_str(), &status) != 0) return "";

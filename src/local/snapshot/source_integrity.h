@@ -17,6 +17,8 @@ void ReadDecompressedFile(const std::filesystem::path& path, const ByteConsumer&
 
 // A hash of `prefix` and the bytes of `path`.
 uint64_t HashFileContent(const std::filesystem::path& path, std::string_view prefix);
+// HashFileContent of a file with the output of ReadDecompressedFile.
+uint64_t HashDecompressedContent(const std::filesystem::path& path, std::string_view prefix);
 
 // Identifies the present content of `path` by its inode, size and modification time. Empty if it is missing.
 std::string GetFileVersion(const std::filesystem::path& path);

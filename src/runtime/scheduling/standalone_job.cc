@@ -1,6 +1,9 @@
 #include "runtime/scheduling/standalone_job.h"
 
+#include <fmt/format.h>
+
 #include <ranges>
+#include <utility>
 
 #include "common/error.h"
 
@@ -15,7 +18,10 @@ namespace {
 }  // namespace
 
 StandaloneJob::StandaloneJob(const JobKey& key, const LocalJobRequest& request)
-    : key_(key), scheduler_(key, request.job, request.source_file_workers, request.preferred_workers) {
+    : key_(key),
+      stall_timeout_(request.stall_timeout),
+      scheduler_(key, request.job, request.source_file_workers, request.preferred_workers),
+      has_finished_(request.job->GetTasks().size()) {
   for (const LocalOutput& output : request.outputs) required_tasks_.insert(output.task);
 }
 
@@ -29,6 +35,30 @@ void StandaloneJob::ObserveWorkers(LiveWorkers& workers, RuntimeClock::time_poin
 
 void StandaloneJob::AssignRuns(LiveWorkers& workers, RuntimeClock::time_point now) {
   scheduler_.AssignRuns(required_tasks_, workers, now);
+  DetectStall(now);
+}
+
+// A run that takes long is no stall. So one is reported only at a repeated failure, or while nothing runs.
+void StandaloneJob::DetectStall(RuntimeClock::time_point now) {
+  if (!stall_timeout_) return;
+  for (TaskIndex task = 0; task < has_finished_.size(); ++task) {
+    if (has_finished_[task] || scheduler_.FindHolder(task) == nullptr) continue;
+    has_finished_[task] = true;
+    stall_time_.reset();
+  }
+  const std::string& failures = scheduler_.GetFailureDescription();
+  const bool has_new_failure =
+      std::exchange(last_failure_description_, failures) != failures && !failures.empty();
+  const std::string& cause = failures.empty() ? scheduler_.GetObstacle() : failures;
+  if (cause.empty()) {
+    stall_time_.reset();
+    return;
+  }
+  if (!stall_time_) stall_time_ = now;
+  if (now - *stall_time_ < *stall_timeout_) return;
+  if (!has_new_failure && scheduler_.CountActiveRuns() > 0) return;
+  stall_error_ = fmt::format("{}{} s, waiting for {}", kStallMessage,
+                             std::chrono::ceil<std::chrono::seconds>(*stall_timeout_).count(), cause);
 }
 
 std::optional<std::vector<WorkerFile>> StandaloneJob::FindOutputs(
@@ -42,8 +72,9 @@ std::optional<std::vector<WorkerFile>> StandaloneJob::FindOutputs(
       ThrowFatalError(*error);
     }
   }
-  if (files.size() < outputs.size()) return std::nullopt;
-  return files;
+  if (files.size() == outputs.size()) return files;
+  if (!stall_error_.empty()) throw EnvironmentError(stall_error_);
+  return std::nullopt;
 }
 
 }  // namespace tercet

@@ -43,6 +43,8 @@ struct AddSnapshotRequest {
 
   bool KeepsRows() const { return is_append || !replaced_dates.empty(); }
   bool hides_small_totals = false;
+  bool covers_all_tables = false;  // with the other requests of its delivery
+  bool allows_same_date = false;   // of an append and an earlier one
 };
 
 struct SnapshotInfo {

@@ -43,19 +43,40 @@ struct SourceLocation {
   std::string path;                    // on that worker
   std::string display_name;            // for error messages
   std::string relative_path;           // below the import directory; empty for an upload
-  std::vector<SourceLocation> copies;  // the same file on other workers; not sent
+  std::vector<SourceLocation> copies;  // the same file on other workers
+  std::string version;                 // MatchedFile::version; empty for an upload
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceLocation, worker, path, display_name)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceLocation, worker, path, display_name, relative_path, copies, version)
 
-// `uploads` and `pinned_manifest` replace the request's files and minimum bounds.
+// The files on the workers that the patterns of one command match.
+struct SourceListing {
+  std::map<std::string, std::vector<SourceLocation>> files;  // by table
+  std::set<std::string> warnings;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceListing, files, warnings)
+
+// `uploads`, `worker_files` and `pinned_manifest` replace the request's files, patterns and minimum bounds.
 struct SnapshotImport : AddSnapshotRequest {
   std::string request_id;  // random; equal for retries
   std::vector<SourceLocation> uploads;
   Manifest pinned_manifest;
+  std::vector<SourceLocation> worker_files;
+  std::string table_layout;  // DescribeTableLayout at the client, to which the indexes above refer
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotImport, request_id, table, uploads, worker_patterns, worker_count,
                                    pinned_manifest, is_dry_run, csv_format, is_append, replaced_dates,
-                                   allows_shrinking, allows_duplicate_files, business_date)
+                                   allows_shrinking, allows_duplicate_files, business_date, allows_same_date,
+                                   worker_files, table_layout, covers_all_tables)
+
+// One attempt of a `snapshot add` command.
+struct DeliveryRequest {
+  std::vector<SnapshotImport> imports;
+  std::string attempt_id;    // random
+  uint64_t start_index = 0;  // the command's first response of kStartDelivery
+  int64_t age_ms = 0;        // of the command
+  int64_t timeout_ms = 0;    // for each period without progress
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DeliveryRequest, imports, attempt_id, start_index, age_ms, timeout_ms)
 
 struct CatalogRequest {
   std::string policy_hash;  // of the client's federation file
@@ -95,12 +116,24 @@ inline constexpr std::string_view kSizeBoundWaitMessage = "waiting for the size 
 // To a worker.
 inline constexpr MessageType kUploadChunk = MakeLoaderMessageType("user.upload_chunk");
 inline constexpr Method<std::string, NoBody> kRemoveUpload{MakeLoaderMessageType("user.remove_upload")};
+// The worker removes an upload a minute after its last chunk or renewal.
+inline constexpr Method<std::string, NoBody> kRenewUpload{MakeLoaderMessageType("user.renew_upload")};
+inline constexpr std::chrono::seconds kUploadRenewalInterval{5};
 
-// To the coordinator. All but kDiagnose throw EnvironmentError until it has caught up.
+// To the coordinator. All but kDiagnose and kRenewDelivery throw EnvironmentError until it has caught up.
 inline constexpr Method<NoBody, std::vector<WorkerAddress>> kListLiveWorkers{
     MakeMetadataMessageType("user.list_workers")};
-inline constexpr Method<std::vector<SnapshotImport>, std::vector<AddedSnapshot>> kAddSnapshots{
+// The response is the log's length.
+inline constexpr Method<NoBody, uint64_t> kStartDelivery{MakeLoaderMessageType("user.start_delivery")};
+inline constexpr Method<std::vector<SnapshotImport>, SourceListing> kFindSourceFiles{
+    MakeLoaderMessageType("user.find_source_files")};
+// It takes as long as the data needs, provided that the client keeps calling kRenewDelivery.
+inline constexpr Method<DeliveryRequest, std::vector<AddedSnapshot>> kAddSnapshots{
     MakeLoaderMessageType("user.add_snapshots")};
+// The request is an attempt ID. A long poll, which also shows the client that the coordinator responds.
+inline constexpr Method<std::string, NoBody> kRenewDelivery{MakeLoaderMessageType("user.renew_delivery")};
+// The request is the worker's name.
+inline constexpr Method<std::string, NoBody> kRetireWorker{MakeOwnerMessageType("user.retire_worker")};
 inline constexpr Method<NoBody, std::vector<SnapshotInfo>> kListSnapshots{
     MakeMetadataMessageType("user.list_snapshots")};
 inline constexpr Method<uint64_t, NoBody> kDropSnapshot{MakeLoaderMessageType("user.drop_snapshot")};
@@ -112,7 +145,7 @@ inline constexpr Method<ApprovalRequest, std::vector<ApprovalReport>> kApprove{
 // Both take as long as their measurement does.
 inline constexpr Method<std::vector<QueryText>, std::vector<std::vector<SizeBoundInfo>>> kDescribeSizeBounds{
     MakeOwnerMessageType("user.describe_size_bounds")};
-inline constexpr Method<NoBody, NoBody> kPublishSizeBounds{MakeOwnerMessageType("user.publish_size_bounds")};
+inline constexpr Method<NoBody, NoBody> kPublishSizeBounds{MakeLoaderMessageType("user.publish_size_bounds")};
 inline constexpr Method<RevocationRequest, std::vector<std::string>> kRevoke{
     MakeOwnerMessageType("user.revoke")};
 inline constexpr Method<NoBody, std::vector<ApprovalInfo>> kListApprovals{

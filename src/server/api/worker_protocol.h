@@ -11,6 +11,7 @@
 #include "server/api/api_json.h"
 #include "server/api/compile_input.h"
 #include "server/api/method.h"
+#include "server/storage/roster_store.h"
 
 namespace tercet {
 
@@ -19,7 +20,7 @@ constexpr MessageType MakeWorkerMessageType(std::string_view name) {
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceFile, path, row_count, is_clusterable, csv_format,
-                                   hot_key_row_counts, version, content_hash, partition_values,
+                                   hot_key_row_counts, version, content_hash, file_hash, partition_values,
                                    needs_normalization, needs_sequential_reader, skips_lines_of_spaces,
                                    has_total_row, unique_ranges, worker)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InspectionOptions, original_path, reads_unique_ranges)
@@ -32,8 +33,9 @@ inline constexpr std::string_view kSnapshotJobKind = "snapshot";
 struct SnapshotJobParameters {
   CatalogContent catalog;
   SnapshotRequest request;
+  std::string policy_hash;  // a worker with another policy must not validate the rows
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotJobParameters, catalog, request)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotJobParameters, catalog, request, policy_hash)
 
 struct MatchedFile {
   std::string path;
@@ -47,8 +49,9 @@ struct InspectRequest {
   std::string path;
   CsvFormat csv_format;
   InspectionOptions options;
+  std::string policy_hash;  // as in SnapshotJobParameters
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InspectRequest, table, path, csv_format, options)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InspectRequest, table, path, csv_format, options, policy_hash)
 
 struct SegmentCopy {
   std::string segment_id;
@@ -59,15 +62,39 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentCopy, segment_id, source, publisher)
 
 struct SegmentList {
   std::string snapshot_id;
-  std::string text;  // opaque to the worker
-};
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentList, snapshot_id, text)
-
-struct StorageInventory {
-  std::set<std::string> snapshot_ids;  // of intact segment lists
+  std::string text;         // opaque to the worker
+  bool is_pending = false;  // until kConfirmSegmentLists
   std::set<std::string> segment_ids;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StorageInventory, snapshot_ids, segment_ids)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentList, snapshot_id, text, is_pending, segment_ids)
+
+// A point in time at one worker.
+struct StorageFence {
+  std::string incarnation;  // random, per start
+  uint64_t use_count = 0;   // of segments, by kStoreSegment and kStoreSegmentList
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StorageFence, incarnation, use_count)
+
+struct StorageInventory {
+  std::set<std::string> list_ids;          // of intact segment lists
+  std::set<std::string> damaged_list_ids;  // corrupt or unreadable
+  std::set<std::string> pending_list_ids;
+  std::set<std::string> segment_ids;             // except the unreadable ones
+  std::set<std::string> unreadable_segment_ids;  // in their last verification
+  StorageFence fence;                            // before the listing
+  WorkerRoster roster;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StorageInventory, list_ids, damaged_list_ids, pending_list_ids,
+                                   segment_ids, unreadable_segment_ids, fence, roster)
+
+// It may arrive late, or outlast its call's timeout. So the worker keeps each segment that was used after
+// `fence`, which is that of the inventory on which the removal was decided.
+struct StorageRemoval {
+  std::set<std::string> list_ids;
+  std::set<std::string> segment_ids;
+  StorageFence fence;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StorageRemoval, list_ids, segment_ids, fence)
 
 // The request is a glob pattern. The response is std::nullopt if the worker has no import directory.
 inline constexpr Method<std::string, std::optional<std::vector<MatchedFile>>> kMatchFiles{
@@ -80,19 +107,24 @@ inline constexpr Method<std::vector<std::string>, bool> kCheckFiles{
 
 // Both return once the worker has synced its copy.
 inline constexpr Method<SegmentCopy, NoBody> kStoreSegment{MakeWorkerMessageType("worker.store_segment")};
-inline constexpr Method<SegmentList, NoBody> kStoreSegmentList{
+// The response is those of SegmentList::segment_ids that the worker has.
+inline constexpr Method<SegmentList, std::set<std::string>> kStoreSegmentList{
     MakeWorkerMessageType("worker.store_segment_list")};
+// The request is the IDs of lists whose records have committed.
+inline constexpr Method<std::set<std::string>, NoBody> kConfirmSegmentLists{
+    MakeWorkerMessageType("worker.confirm_segment_lists")};
 // From a snapshot ID to SegmentList::text.
 inline constexpr Method<std::string, std::string> kReadSegmentList{
     MakeWorkerMessageType("worker.read_segment_list")};
-inline constexpr Method<NoBody, StorageInventory> kGetInventory{
+// The worker merges the request into its roster.
+inline constexpr Method<WorkerRoster, StorageInventory> kGetInventory{
     MakeWorkerMessageType("worker.get_inventory")};
-inline constexpr Method<StorageInventory, NoBody> kRemoveStoredItems{
+inline constexpr Method<StorageRemoval, NoBody> kRemoveStoredItems{
     MakeWorkerMessageType("worker.remove_items")};
 // Lets other organizations read these segments, until the worker restarts.
 inline constexpr Method<std::set<std::string>, NoBody> kPublishSegments{
     MakeWorkerMessageType("worker.publish_segments")};
-// Verifies every segment, and removes the corrupt ones.
+// Verifies every segment, removes the corrupt ones, and notes the unreadable ones.
 inline constexpr Method<NoBody, NoBody> kScrubSegments{MakeWorkerMessageType("worker.scrub_segments")};
 
 // Fills the worker's PlanCache.

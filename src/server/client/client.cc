@@ -9,8 +9,10 @@
 #include "common/crypto.h"
 #include "common/files.h"
 #include "server/api/request_validation.h"
+#include "server/api/table_layout.h"
 #include "server/api/user_protocol.h"
-#include "server/client/file_upload.h"
+#include "server/client/coordinator_watch.h"
+#include "server/client/snapshot_delivery.h"
 
 namespace tercet {
 namespace {
@@ -56,6 +58,8 @@ struct Client::State {
     while (true) {
       try {
         return function();
+      } catch (const StallError&) {
+        throw;
       } catch (const EnvironmentError&) {
         if (!deadline) deadline = Clock::now() + timeout;
         if (Clock::now() >= *deadline) throw;
@@ -81,9 +85,17 @@ struct Client::State {
 
   // The coordinator also publishes them unasked, so a failure here only delays them.
   void WaitForSizeBounds() {
+    if (!PublishesSizeBounds()) return;
     try {
-      if (PublishesSizeBounds()) CallMethod(transport, coordinator, kPublishSizeBounds, nullptr, {});
-    } catch (const EnvironmentError& error) {
+      CallWhileResponsive(
+          [&](const CallOptions& options) {
+            CallMethod(transport, coordinator, kPublishSizeBounds, nullptr, options);
+          },
+          [&](const CallOptions& options) {
+            CallMethod(transport, coordinator, kRenewDelivery, "", options);
+          },
+          timeout);
+    } catch (const std::runtime_error& error) {
       spdlog::warn("the coordinator will publish the size bounds later: {}", error.what());
     }
   }
@@ -129,17 +141,11 @@ std::vector<AddedSnapshot> Client::AddSnapshots(const std::vector<AddSnapshotReq
         GetTableToPublish(state_->GetFederation(), request.table, state_->coordinator.organization);
     imports.push_back({request, EncodeHex(GenerateRandomBytes(16)), {}, MakePinnedManifest(table, request)});
     imports.back().table = table.name;
+    imports.back().table_layout = DescribeTableLayout(table);
   }
-  std::vector<AddedSnapshot> snapshots = state_->RetryCall([&] {
-    std::vector<WorkerAddress> workers = state_->CallCoordinator(kListLiveWorkers, nullptr);
-    if (workers.empty())
-      throw EnvironmentError("waiting for a worker of " + state_->coordinator.organization);
-    FileUpload upload(state_->transport, std::move(workers), state_->timeout);
-    for (SnapshotImport& entry : imports) entry.uploads = upload.UploadFiles(entry.files);
-    // Validation takes as long as the data needs.
-    return CallMethod(state_->transport, state_->coordinator, kAddSnapshots, imports, {});
-  });
-  state_->WaitForSizeBounds();
+  SnapshotDelivery delivery(state_->transport, state_->coordinator, std::move(imports), state_->timeout);
+  std::vector<AddedSnapshot> snapshots = state_->RetryCall([&] { return delivery.RunAttempt(); });
+  if (!requests.empty() && !requests.front().is_dry_run) state_->WaitForSizeBounds();
   return snapshots;
 }
 
@@ -149,6 +155,8 @@ std::vector<SnapshotInfo> Client::ListSnapshots(bool includes_dropped) {
                 [&](const SnapshotInfo& snapshot) { return snapshot.is_dropped && !includes_dropped; });
   return snapshots;
 }
+
+void Client::RetireWorker(const std::string& name) { state_->CallCoordinator(kRetireWorker, name); }
 
 void Client::DropSnapshot(uint64_t version) { state_->CallCoordinator(kDropSnapshot, version); }
 

@@ -35,6 +35,8 @@ class Client {
   std::vector<AddedSnapshot> AddSnapshots(const std::vector<AddSnapshotRequest>& requests);
   std::vector<SnapshotInfo> ListSnapshots(bool includes_dropped = false);
   void DropSnapshot(uint64_t version);
+  // Deliveries, batches and `doctor` no longer wait for this stopped worker.
+  void RetireWorker(const std::string& name);
   // Unlike a dropped snapshot, a pruned one still supersedes the earlier deliveries for its business date.
   void PruneSnapshot(uint64_t version);
 

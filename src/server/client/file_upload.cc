@@ -23,7 +23,19 @@ FileUpload::FileUpload(Transport& transport, std::vector<WorkerAddress> workers,
     : transport_(transport),
       workers_(std::move(workers)),
       timeout_(timeout),
-      upload_id_(EncodeHex(GenerateRandomBytes(16))) {}
+      upload_id_(EncodeHex(GenerateRandomBytes(16))),
+      renewal_thread_([this](const std::stop_token& stop_token) { RenewUploads(stop_token); }) {}
+
+// Without waiting for the responses, so that a paused worker does not delay the others' renewals.
+void FileUpload::RenewUploads(const std::stop_token& stop_token) {
+  while (SleepFor(kUploadRenewalInterval, stop_token)) {
+    for (const WorkerAddress& worker : workers_) {
+      transport_.CallAsync(GetEndpoint(worker), kRenewUpload.type, EncodeBody(upload_id_),
+                           [](const std::exception_ptr&, const Message&) {},
+                           {.timeout = kUploadRenewalInterval});
+    }
+  }
+}
 
 FileUpload::~FileUpload() {
   for (const WorkerAddress& worker : workers_) {

@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "server/api/user_protocol.h"
@@ -13,7 +14,7 @@ class FileUpload {
  public:
   // `timeout` applies to each chunk.
   FileUpload(Transport& transport, std::vector<WorkerAddress> workers, std::chrono::milliseconds timeout);
-  // Removes the copies. A worker that is unreachable removes them when it starts again.
+  // Removes the copies. A worker that is unreachable removes them once their renewals have ended.
   ~FileUpload();
   FileUpload(const FileUpload&) = delete;
   FileUpload& operator=(const FileUpload&) = delete;
@@ -22,6 +23,7 @@ class FileUpload {
   std::vector<SourceLocation> UploadFiles(const std::vector<std::string>& paths);
 
  private:
+  void RenewUploads(const std::stop_token& stop_token);
   SourceLocation UploadFile(const std::string& path, size_t file_index);
   Endpoint GetEndpoint(const WorkerAddress& worker) const;
 
@@ -30,6 +32,7 @@ class FileUpload {
   const std::chrono::milliseconds timeout_;
   const std::string upload_id_;
   size_t file_count_ = 0;
+  std::jthread renewal_thread_;
 };
 
 }  // namespace tercet

@@ -81,14 +81,18 @@ std::string DescribeMissingReplicas(const LoggedSnapshot& snapshot, uint64_t ver
       health.replica_counts.at(snapshot_id), expected_count);
 }
 
-std::string VerifySnapshots(const CoordinatorContext& context, SnapshotReplicas& replicas,
-                            size_t worker_count) {
+std::string VerifySnapshots(const CoordinatorContext& context, SnapshotReplicas& replicas) {
   const ReplicaHealth health = replicas.VerifyReplicas();
-  if (!health.min_replica_count) return "none stored";
-  const size_t expected_count = std::min(std::max(worker_count, health.max_worker_count), kReplicaCount);
+  const std::string unlogged_lists =
+      health.unlogged_list_ids.empty()
+          ? ""
+          : fmt::format("; kept, although the log lacks them (see \"Recovery\" in docs/log.md): {}",
+                        fmt::join(health.unlogged_list_ids, ", "));
+  if (!health.min_replica_count) return "none stored" + unlogged_lists;
+  const size_t expected_count = replicas.GetWorkers().CountRequiredReplicas();
   if (*health.min_replica_count >= expected_count) {
-    return fmt::format("every segment has at least {} of {} verified replicas", *health.min_replica_count,
-                       expected_count);
+    return fmt::format("every segment has at least {} of {} verified replicas{}", *health.min_replica_count,
+                       expected_count, unlogged_lists);
   }
   throw EnvironmentError(context.log.ReadState([&](const LogState& state) {
     std::vector<std::string> problems;
@@ -185,11 +189,20 @@ std::vector<Diagnosis> DiagnoseOrganization(const CoordinatorContext& context, S
   }
 
   std::vector<std::pair<std::string, Endpoint>> nodes;
-  const std::vector<WorkerStatus> workers = context.runtime.ListWorkers();
+  const std::vector<WorkerStatus> workers = replicas.RefreshWorkers().ListKnownWorkers();
   nodes.reserve(workers.size() + context.federation.organizations.size());
   if (workers.empty()) diagnoses.push_back({"workers", false, "no worker has contacted the coordinator"});
-  for (const WorkerStatus& worker : workers)
-    nodes.push_back({"worker " + worker.name, {context.organization, worker.address}});
+  for (const WorkerStatus& worker : workers) {
+    if (worker.is_live) {
+      nodes.push_back({"worker " + worker.name, {context.organization, worker.address}});
+    } else {
+      diagnoses.push_back(
+          {"worker " + worker.name, false,
+           fmt::format("it sends no heartbeats; start it, or run `tercet retire-worker {}` if "
+                       "it will not return",
+                       worker.name)});
+    }
+  }
   for (const auto& [name, organization] : context.federation.organizations) {
     if (name != context.organization)
       nodes.emplace_back("link to " + name, context.GetCoordinatorEndpoint(name));
@@ -203,8 +216,7 @@ std::vector<Diagnosis> DiagnoseOrganization(const CoordinatorContext& context, S
   if (!context.log.IsReady()) return diagnoses;
   diagnoses.push_back(RunCheck(
       "stored log", [&] { return fmt::format("verified {} entries", context.log.AuditLog().index); }));
-  diagnoses.push_back(
-      RunCheck("snapshots", [&] { return VerifySnapshots(context, replicas, workers.size()); }));
+  diagnoses.push_back(RunCheck("snapshots", [&] { return VerifySnapshots(context, replicas); }));
   if (context.FindParty(context.organization)) {
     diagnoses.push_back(RunCheck(
         "output shares", [&] { return fmt::format("verified {} outputs", output_shares.VerifyOutputs()); }));

@@ -8,10 +8,37 @@
 #include "server/coordinator/logged_catalog.h"
 
 namespace tercet {
+namespace {
+
+// std::nullopt if the column has too many values for a plan to rely on them.
+std::optional<std::set<SqlValue>> ListColumnValues(const SnapshotRecord& record, size_t column) {
+  std::set<SqlValue> values;
+  if (record.public_rows) {
+    for (const SqlRow& row : *record.public_rows) values.insert(row.at(column));
+  } else if (const auto& listed = record.public_segments.value().statistics.columns.at(column).values) {
+    values.insert(listed->begin(), listed->end());
+  } else {
+    return std::nullopt;
+  }
+  values.erase(SqlValue());
+  return values;
+}
+
+}  // namespace
+
+std::optional<LoggedSnapshot> FindSnapshotForDate(const CoordinatorContext& context, const std::string& table,
+                                                  const std::string& owner,
+                                                  const std::string& business_date) {
+  const std::optional<uint64_t> version =
+      FindVersion(SelectVersions(context, {}, business_date), table, owner);
+  if (!version) return FindLatestSnapshot(context, table, owner);
+  return context.log.ReadState([&](const LogState& state) { return state.GetSnapshots().at(*version); });
+}
 
 CatalogContent LoadDomainTables(const CoordinatorContext& context, SnapshotReplicas& replicas,
+                                StorageReservation& reservation,
                                 const std::vector<SnapshotRecord>& pending_records,
-                                SnapshotRequest& request) {
+                                const std::string& business_date, SnapshotRequest& request) {
   const std::set<std::string> pending_publishers = context.log.ReadState(
       [](const LogState& state) { return state.GetPolicyChanges().GetPendingCarryOvers(); });
   CatalogContent content;
@@ -28,9 +55,9 @@ CatalogContent LoadDomainTables(const CoordinatorContext& context, SnapshotRepli
     if (const auto record = std::ranges::find(pending_records, table, &SnapshotRecord::table);
         record != pending_records.end()) {
       add_table(*record);
-    } else if (const auto snapshot = FindLatestSnapshot(context, table, publisher)) {
+    } else if (const auto snapshot = FindSnapshotForDate(context, table, publisher, business_date)) {
       add_table(*snapshot->record);
-      if (snapshot->record->public_segments) replicas.RequireSegments(*snapshot);
+      if (snapshot->record->public_segments) replicas.RequireSegments(context, *snapshot, reservation);
     } else if (pending_publishers.contains(publisher)) {
       throw EnvironmentError(fmt::format(
           "table {} is waiting for the coordinator of {} to adopt the new policy", table, publisher));
@@ -43,15 +70,21 @@ std::vector<std::string> DescribeLostDomainValues(const Federation& federation,
                                                   const SnapshotRecord& previous,
                                                   const SnapshotRecord& next) {
   std::vector<std::string> warnings;
-  if (!previous.public_rows || !next.public_rows) return warnings;
   for (const auto& [name, table] : federation.tables) {
     for (const ColumnDefinition& column : table.columns) {
       if (!column.domain_source || column.domain_source->table != next.table) continue;
-      std::set<SqlValue> lost_values;
-      for (const SqlRow& row : *previous.public_rows)
-        lost_values.insert(row.at(column.domain_source->column));
-      for (const SqlRow& row : *next.public_rows) lost_values.erase(row.at(column.domain_source->column));
-      lost_values.erase(SqlValue());
+      const auto previous_values = ListColumnValues(previous, column.domain_source->column);
+      const auto next_values = ListColumnValues(next, column.domain_source->column);
+      if (!next_values) continue;
+      if (!previous_values) {
+        warnings.push_back(fmt::format(
+            "{} now lists only {} values of {}.{}; queries that read that column fail while a snapshot has "
+            "another",
+            next.table, next_values->size(), name, column.name));
+        continue;
+      }
+      std::set<SqlValue> lost_values = *previous_values;
+      for (const SqlValue& value : *next_values) lost_values.erase(value);
       if (lost_values.empty()) continue;
       warnings.push_back(fmt::format(
           "{} no longer lists {} of the values of {}.{}, such as {}; queries that read that column fail "

@@ -5,14 +5,21 @@
 
 namespace tercet {
 
-// Returns a catalog with just those tables, and sets `request.domain_tables`. A record of `pending_records`
-// replaces the latest snapshot of its table. Copies the segments of large ones to this organization's
-// workers.
+// The snapshot of one table part that a batch for `business_date` would read. It is the latest one if the
+// date is empty or precedes all deliveries.
+std::optional<LoggedSnapshot> FindSnapshotForDate(const CoordinatorContext& context, const std::string& table,
+                                                  const std::string& owner, const std::string& business_date);
+
+// Returns a catalog with just those tables, as of `business_date`, and sets `request.domain_tables`. A record
+// of `pending_records` replaces the logged snapshot of its table. Copies the segments of large ones to this
+// organization's workers, and reserves them.
 CatalogContent LoadDomainTables(const CoordinatorContext& context, SnapshotReplicas& replicas,
-                                const std::vector<SnapshotRecord>& pending_records, SnapshotRequest& request);
+                                StorageReservation& reservation,
+                                const std::vector<SnapshotRecord>& pending_records,
+                                const std::string& business_date, SnapshotRequest& request);
 
 // One warning for each column whose domain loses a value when `next` replaces `previous`, two snapshots of a
-// small public table.
+// public table.
 std::vector<std::string> DescribeLostDomainValues(const Federation& federation,
                                                   const SnapshotRecord& previous, const SnapshotRecord& next);
 

@@ -1,6 +1,7 @@
 #include "server/coordinator/public_segments.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "common/threads.h"
 #include "local/exchange.h"
@@ -12,7 +13,7 @@ namespace {
 constexpr size_t kMaxConcurrentCopies = 8;
 
 struct SegmentLocations {
-  std::map<std::string, std::string> addresses;  // of a running worker, by segment ID
+  std::map<std::string, std::vector<std::string>> addresses;  // of the running holders, by segment ID
   bool is_lost = false;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentLocations, addresses, is_lost)
@@ -36,12 +37,16 @@ SegmentLocations LocateSegments(const CoordinatorContext& context, const Snapsho
   for (const WorkerStatus& worker : context.runtime.ListWorkers()) {
     std::set<std::string> segment_ids;
     for (const Segment& segment : segments) {
-      if (worker.is_live && worker.segments.contains(segment.id) &&
-          locations.addresses.emplace(segment.id, worker.address).second)
-        segment_ids.insert(segment.id);
+      if (worker.is_live && worker.segments.contains(segment.id)) segment_ids.insert(segment.id);
     }
-    if (!segment_ids.empty())
+    if (segment_ids.empty()) continue;
+    try {
       context.CallWorker({worker.name, worker.address}, kPublishSegments, segment_ids);
+      for (const std::string& segment_id : segment_ids)
+        locations.addresses[segment_id].push_back(worker.address);
+    } catch (const EnvironmentError& error) {
+      spdlog::debug("event=segments_not_published cause={:?}", error.what());
+    }
   }
   return locations;
 }
@@ -78,11 +83,17 @@ bool FetchPublicSegments(const CoordinatorContext& context, const LoggedSnapshot
   if (workers.empty()) throw EnvironmentError("waiting for a worker of " + context.organization);
   const auto copy_segment = [&](size_t index) {
     const auto& [rank, segment_id] = missing[index];
-    SegmentCopy copy{segment_id, GetSegmentFile(locations.addresses.at(segment_id), segment_id),
-                     snapshot.owner};
-    for (const size_t worker : PlaceSegment(rank, workers.size())) {
-      context.CallWorker(workers[worker], kStoreSegment, copy, kBulkCallTimeout);
-      copy = {segment_id, GetSegmentFile(workers[worker].address, segment_id)};
+    std::vector<SegmentCopy> sources;
+    for (const std::string& address : locations.addresses.at(segment_id))
+      sources.push_back({segment_id, GetSegmentFile(address, segment_id), snapshot.owner});
+    std::vector<WorkerAddress> targets = OrderTargets(rank, workers);
+    const WorkerAddress holder = StoreReplicas(context, sources, targets, 1).front();
+    std::erase_if(targets, [&](const WorkerAddress& worker) { return worker.name == holder.name; });
+    try {
+      StoreReplicas(context, {{segment_id, GetSegmentFile(holder.address, segment_id)}}, targets,
+                    std::min<size_t>(targets.size(), 1));
+    } catch (const EnvironmentError& error) {
+      spdlog::debug("event=public_replica_not_stored cause={:?}", error.what());  // a repair stores it
     }
   };
   RunInParallel(missing.size(), copy_segment, kMaxConcurrentCopies);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <chrono>
+#include <map>
 #include <set>
 #include <string>
 
@@ -17,18 +18,19 @@ class SnapshotCompactor {
   SnapshotCompactor(const CoordinatorContext& context, SnapshotReplicas& replicas, std::chrono::seconds delay)
       : context_(context), replicas_(replicas), delay_(delay) {}
 
-  // Compacts each snapshot that is due. Throws EnvironmentError if a batch or a newer snapshot interrupts
-  // that.
+  // Compacts each snapshot that is due. After a failure of the environment, it waits for `delay` before it
+  // tries that table again.
   void CompactSnapshots();
 
  private:
   bool CanCompact(const LoggedSnapshot& snapshot) const;
-  void CompactSnapshot(const LoggedSnapshot& snapshot, Snapshot base);
+  void CompactSnapshot(const LoggedSnapshot& snapshot);
 
   const CoordinatorContext& context_;
   SnapshotReplicas& replicas_;
   const std::chrono::seconds delay_;
   std::set<std::string> examined_list_ids_;
+  std::map<std::string, std::chrono::steady_clock::time_point> retry_times_;  // by table
 };
 
 }  // namespace tercet

@@ -10,6 +10,9 @@
 #include "common/crypto.h"
 #include "common/threads.h"
 #include "server/api/request_validation.h"
+#include "server/api/table_layout.h"
+#include "server/coordinator/delivery_commit.h"
+#include "server/coordinator/delivery_dates.h"
 #include "server/coordinator/domain_tables.h"
 #include "server/coordinator/logged_catalog.h"
 #include "server/coordinator/snapshot_job_runner.h"
@@ -97,17 +100,29 @@ Manifest CollectPublishedBounds(const CoordinatorContext& context, const Snapsho
   return bounds;
 }
 
+// What the tables of one attempt share.
+struct ImportContext {
+  const CoordinatorContext& context;  // stopped with the attempt
+  SnapshotReplicas& replicas;
+  StorageReservation& reservation;
+  std::chrono::milliseconds timeout;
+};
+
 // Prepares one table's snapshot, in one attempt of `snapshot add`.
 class TableImporter {
  public:
-  TableImporter(const CoordinatorContext& context, SnapshotReplicas& replicas, const SnapshotImport& request,
-                AddedSnapshot& result)
-      : context_(context),
-        replicas_(replicas),
+  TableImporter(const ImportContext& import_context, const SnapshotImport& request, AddedSnapshot& result)
+      : context_(import_context.context),
+        replicas_(import_context.replicas),
+        reservation_(import_context.reservation),
+        timeout_(import_context.timeout),
         request_(request),
         result_(result),
-        previous_(FindLatestSnapshot(context, request.table, context.organization)),
-        sources_(FindSourceFiles(context, request)) {}
+        previous_(FindSnapshotForDate(context_, request.table, context_.organization,
+                                      request.KeepsRows() ? "" : request.business_date)),
+        sources_(request.uploads) {
+    std::ranges::copy(request.worker_files, std::back_inserter(sources_));
+  }
 
   // Stores the segments and their list, and starts again on the other workers if one is lost.
   // `pending_records` are those of the delivery's earlier tables.
@@ -137,7 +152,6 @@ class TableImporter {
         throw EnvironmentError("a worker lost an uploaded file");
       throw UserError(ReplaceSourcePaths(error.what(), sources_));
     } catch (const EnvironmentError&) {
-      // Another attempt would expand the patterns again, and omit the file.
       if (!request_.uploads.empty() || !IsAnySourceLost(context_, sources_, context_.stop_token)) throw;
       throw UserError(fmt::format("a file of table {} was removed while it was read", request_.table));
     }
@@ -146,12 +160,13 @@ class TableImporter {
     record.manifest = built.snapshot.manifest;
     record.public_rows = std::move(built.public_rows);
     if (!request_.is_dry_run && !record.public_rows)
-      replicas_.StoreSegmentList(record.snapshot_id, built.snapshot);
+      replicas_.StoreSegmentList(context_, record.snapshot_id,
+                                 {built.snapshot, ExtendHistory(request_, base_history_)}, reservation_);
     built.snapshot.source_hashes.clear();  // the files may have further columns, which are not public
     if (built.public_statistics)
       record.public_segments = {SerializeSnapshot(built.snapshot), std::move(*built.public_statistics)};
     if (record.IsPublic()) record.manifest = {.row_bound = result_.total_row_count};
-    if (previous_)
+    if (previous_ && record.IsPublic())
       std::ranges::move(DescribeLostDomainValues(context_.federation, *previous_->record, record),
                         std::back_inserter(result_.warnings));
     result_.info = {0, record.table, context_.organization, record.manifest};
@@ -177,22 +192,30 @@ class TableImporter {
                                 .worker_count = std::max<size_t>(context_.ListLiveWorkers().size(), 1),
                                 .replaced_dates = request_.replaced_dates};
     if (request_.KeepsRows()) job_request.base = LoadBase();
-    const CatalogContent catalog = LoadDomainTables(context_, replicas_, pending_records, job_request);
+    const CatalogContent catalog = LoadDomainTables(job_context, replicas_, reservation_, pending_records,
+                                                    request_.business_date, job_request);
     job_request.files = InspectSourceFiles(job_context, request_, sources_, result_.warnings);
     result_.file_count = job_request.files.size();
     for (const SourceFile& file : job_request.files) {
       result_.row_count += file.row_count;
-      if (!request_.is_append || request_.allows_duplicate_files ||
-          !job_request.base->source_hashes.contains(file.content_hash))
-        continue;
-      throw UserError(
-          fmt::format("{}: a file with this content was already added to {}; state --allow-duplicate-files "
-                      "to add its rows again",
-                      file.path, request_.table));
+      if (!request_.is_append || request_.allows_duplicate_files) continue;
+      const std::set<uint64_t>& added_hashes = job_request.base->source_hashes;
+      if (!added_hashes.contains(file.content_hash) && !added_hashes.contains(file.file_hash)) continue;
+      throw UserError(fmt::format(
+          "{}: a file with this content was already added to {}, so its rows are not appended; if "
+          "this repeats a command that was interrupted or timed out, that one has succeeded. "
+          "--allow-duplicate-files would add the rows a second time",
+          file.path, request_.table));
+    }
+    if (previous_ && request_.KeepsRows()) {
+      std::ranges::move(CheckAppendedDate(request_, previous_->record->business_date, base_history_,
+                                          context_.federation.tables.at(request_.table).max_age_days),
+                        std::back_inserter(result_.warnings));
     }
     return BuildSnapshot(MakeCatalog(context_.federation, catalog), job_request,
                          {CollectPublishedBounds(context_, record), request_.pinned_manifest},
-                         WorkerJobRunner{job_context, catalog, job_stop.get_token(), stores_segments});
+                         WorkerJobRunner{job_context, catalog, replicas_.GetWorkers(), reservation_, timeout_,
+                                         stores_segments});
   }
 
   bool IsBaseLost() const {
@@ -202,7 +225,7 @@ class TableImporter {
 
   // Without a previous snapshot, as after a change of the policy, one day would silently become the whole
   // table.
-  Snapshot LoadBase() const {
+  Snapshot LoadBase() {
     if (context_.federation.tables.at(request_.table).is_public)
       throw UserError(fmt::format(
           "{} is a public table, so add all of its rows, without --append or --replace", request_.table));
@@ -212,14 +235,9 @@ class TableImporter {
                       "--append or --replace",
                       context_.organization, request_.table));
     }
-    if (!request_.business_date.empty() && request_.business_date < previous_->record->business_date) {
-      throw UserError(
-          fmt::format("{} already holds the delivery for {}, so --as-of {} needs all of its rows, without "
-                      "--append or --replace",
-                      request_.table, previous_->record->business_date, request_.business_date));
-    }
-    replicas_.RequireSegments(*previous_);
-    return replicas_.LoadSnapshot(previous_->record->snapshot_id);
+    StoredList list = replicas_.RequireSegments(context_, *previous_, reservation_);
+    base_history_ = list.history;
+    return std::move(list.snapshot);
   }
 
   // Zero if there is no previous snapshot, or if its segment list is unavailable.
@@ -251,9 +269,13 @@ class TableImporter {
 
   const CoordinatorContext& context_;
   SnapshotReplicas& replicas_;
+  StorageReservation& reservation_;
+  const std::chrono::milliseconds timeout_;
   const SnapshotImport& request_;
   AddedSnapshot& result_;
-  const std::optional<LoggedSnapshot> previous_;
+  const std::optional<LoggedSnapshot>
+      previous_;  // the base, or else the snapshot that the new one supersedes
+  DeliveryHistory base_history_;
   std::vector<SourceLocation> sources_;
 };
 
@@ -281,11 +303,10 @@ std::vector<std::vector<size_t>> OrderByDomains(const Federation& federation,
   return groups;
 }
 
-// `start_index` is the log's length before any base was selected.
-void ImportTables(const CoordinatorContext& context, SnapshotReplicas& replicas,
-                  const std::vector<SnapshotImport>& requests, uint64_t start_index,
-                  std::vector<AddedSnapshot>& results) {
-  const auto suspension = replicas.SuspendGarbageCollection();
+DeliveryRecord PrepareDelivery(const ImportContext& import_context,
+                               const std::vector<SnapshotImport>& requests,
+                               std::vector<AddedSnapshot>& results) {
+  const CoordinatorContext& context = import_context.context;
   const bool is_dry_run = requests.front().is_dry_run;
   const std::vector<std::vector<size_t>> groups = OrderByDomains(context.federation, requests);
   DeliveryRecord delivery;
@@ -295,36 +316,77 @@ void ImportTables(const CoordinatorContext& context, SnapshotReplicas& replicas,
       const SnapshotImport& request = requests[group[index]];
       const bool may_be_domain =
           &group != &groups.back() && context.federation.tables.at(request.table).is_public;
-      records[index] = TableImporter(context, replicas, request, results[group[index]])
+      records[index] = TableImporter(import_context, request, results[group[index]])
                            .PrepareRecord(delivery.snapshots, !is_dry_run || may_be_domain);
     });
     std::ranges::move(records, std::back_inserter(delivery.snapshots));
   }
-  if (is_dry_run) return;
-  // The log rejects an append if another snapshot has replaced its base.
-  for (SnapshotRecord& record : delivery.snapshots) {
-    record.base_index = std::ranges::find(requests, record.table, &SnapshotImport::table)->KeepsRows()
-                            ? start_index
-                            : context.log.GetIndex();
+  return delivery;
+}
+
+// The client has resolved names with its own federation file, or under a policy that has since been replaced.
+void CheckClientSchema(const CoordinatorContext& context, const std::vector<SnapshotImport>& requests) {
+  for (const auto& [name, table] : context.federation.tables) {
+    const auto request = std::ranges::find(requests, name, &SnapshotImport::table);
+    if (request == requests.end()
+            ? !requests.front().covers_all_tables || !CanPublish(table, context.organization)
+            : request->table_layout == DescribeTableLayout(table))
+      continue;
+    throw UserError(
+        fmt::format("the client's federation file or schema differs from the coordinator's in table {}; copy "
+                    "the coordinator's files, or repeat the command if the policy has just changed",
+                    name));
   }
-  context.log.CommitRecord(delivery, kSnapshotCommitTimeout);
+}
+
+void ImportTables(const CoordinatorContext& context, SnapshotReplicas& replicas, DeliveryTracker& tracker,
+                  const DeliveryRequest& request, std::vector<AddedSnapshot>& results) {
+  CheckClientSchema(context, request.imports);
+  DeliveryTracker::Attempt attempt(tracker, request);
+  CoordinatorContext attempt_context = context;
+  attempt_context.stop_token = attempt.GetStopToken();
+  const DeliveryCommitter committer(context, replicas, tracker, request);
+  committer.CheckPosition();
+  const StorageWorkers& workers = replicas.RefreshWorkers();
+  const bool is_dry_run = request.imports.front().is_dry_run;
+  if (!is_dry_run && std::ranges::any_of(request.imports, [&](const SnapshotImport& entry) {
+        return !context.federation.tables.at(entry.table).is_public;
+      }))
+    workers.ListStorageWorkers();  // throws before any file is read
+  StorageReservation reservation = replicas.MakeReservation();
+  DeliveryRecord delivery =
+      PrepareDelivery({attempt_context, replicas, reservation, std::chrono::milliseconds(request.timeout_ms)},
+                      request.imports, results);
+  if (!is_dry_run) committer.CommitDelivery(std::move(delivery), attempt);
+}
+
+void ConfirmSnapshots(const CoordinatorContext& context, const SnapshotReplicas& replicas,
+                      const std::vector<AddedSnapshot>& results) {
+  std::set<std::string> list_ids;
+  context.log.ReadState([&](const LogState& state) {
+    for (const AddedSnapshot& result : results) {
+      const LoggedSnapshot& snapshot = state.GetSnapshots().at(result.info.version);
+      if (!snapshot.record->public_rows) list_ids.insert(snapshot.list_id);
+    }
+  });
+  replicas.ConfirmSegmentLists(list_ids);
 }
 
 }  // namespace
 
 std::vector<AddedSnapshot> AddSnapshots(const CoordinatorContext& context, SnapshotReplicas& replicas,
-                                        const std::vector<SnapshotImport>& requests) {
+                                        DeliveryTracker& tracker, const DeliveryRequest& delivery) {
+  const std::vector<SnapshotImport>& requests = delivery.imports;
   for (const SnapshotImport& request : requests) {
     GetTableToPublish(context.federation, request.table, context.organization);
     if (!IsIdentifier(request.request_id)) throw UserError("the request ID is malformed");
   }
   if (requests.empty()) return {};
   context.log.CatchUp(kLogTimeout);
-  const uint64_t start_index = context.log.GetIndex();
   const auto is_added = [&] { return FindAddedSnapshot(context, requests.front().request_id).has_value(); };
   std::vector<AddedSnapshot> results(requests.size());
   try {
-    if (!is_added()) ImportTables(context, replicas, requests, start_index, results);
+    if (!is_added()) ImportTables(context, replicas, tracker, delivery, results);
   } catch (const UserError&) {
     // The log rejects this attempt if an earlier one committed at the same time.
     if (!is_added()) throw;
@@ -336,6 +398,7 @@ std::vector<AddedSnapshot> AddSnapshots(const CoordinatorContext& context, Snaps
     spdlog::info("event=snapshot_added table={} version={}", requests[index].table,
                  results[index].info.version);
   }
+  ConfirmSnapshots(context, replicas, results);
   return results;
 }
 

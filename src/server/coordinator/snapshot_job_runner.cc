@@ -3,11 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/crypto.h"
 #include "common/threads.h"
 #include "local/exchange.h"
-#include "server/coordinator/snapshot_replicas.h"
 
 namespace tercet {
 namespace {
@@ -26,7 +26,9 @@ class JobRun {
             .job_id = EncodeHex(GenerateRandomBytes(16)), .job = job, .kind = std::string(kSnapshotJobKind)} {
     const SnapshotRequest& snapshot_request = job_.GetSpecification().request;
     request_.parameters =
-        EncodeBody(SnapshotJobParameters{runner.catalog, snapshot_request}).payload.GetBytes();
+        EncodeBody(SnapshotJobParameters{runner.catalog, snapshot_request, context_.federation.policy_hash})
+            .payload.GetBytes();
+    request_.stall_timeout = runner.stall_timeout;
     for (const SourceFile& file : snapshot_request.files) request_.source_file_workers.push_back(file.worker);
     std::map<size_t, std::vector<size_t>> merge_tasks;  // by bucket
     for (const SnapshotJob::Result& result : job_.GetResults()) {
@@ -37,7 +39,7 @@ class JobRun {
     // workers.
     for (const auto& [bucket, tasks] : merge_tasks) {
       if (tasks.size() > 1 || !runner.stores_segments) continue;
-      for (const WorkerAddress& worker : ChooseReplicaWorkers(bucket))
+      for (const WorkerAddress& worker : OrderReplicaWorkers(bucket) | std::views::take(kReplicaCount))
         request_.preferred_workers[tasks[0]].insert(worker.name);
     }
   }
@@ -46,7 +48,7 @@ class JobRun {
   JobRun& operator=(const JobRun&) = delete;
 
   std::vector<TaskSummary> CollectSummaries() {
-    const std::stop_callback forward_stop(runner_.stop_token, [&] { stop_source_.request_stop(); });
+    const std::stop_callback forward_stop(context_.stop_token, [&] { stop_source_.request_stop(); });
     std::vector<TaskSummary> summaries(job_.GetResults().size());
     const auto collect_summary = [&](size_t index) {
       try {
@@ -61,8 +63,8 @@ class JobRun {
   }
 
  private:
-  // Those that have the bucket's shared segments, so that one task can read all of the bucket locally.
-  std::vector<WorkerAddress> ChooseReplicaWorkers(size_t bucket) {
+  // First those that have the bucket's shared segments, so that one task can read all of the bucket locally.
+  std::vector<WorkerAddress> OrderReplicaWorkers(size_t bucket) {
     const std::vector<WorkerAddress> live_workers = GetLiveWorkers();
     const SnapshotSpecification& specification = job_.GetSpecification();
     std::vector<WorkerAddress> chosen;
@@ -75,20 +77,14 @@ class JobRun {
         }
       }
     }
-    for (const size_t index :
-         PlaceSegment(GetBucketRank(bucket, specification.bucket_count), live_workers.size())) {
-      if (chosen.size() < kReplicaCount &&
-          std::ranges::count(chosen, live_workers[index].name, &WorkerAddress::name) == 0)
-        chosen.push_back(live_workers[index]);
-    }
-    return chosen;
+    return OrderTargets(GetBucketRank(bucket, specification.bucket_count), live_workers, std::move(chosen));
   }
 
   // Cached for a second, because listing the workers copies their inventories.
   std::vector<WorkerAddress> GetLiveWorkers() {
     const std::scoped_lock lock(mutex_);
     if (const auto now = std::chrono::steady_clock::now(); now >= next_listing_time_) {
-      live_workers_ = ListStorageWorkers(context_);
+      live_workers_ = runner_.workers.ListStorageWorkers();
       next_listing_time_ = now + std::chrono::seconds(1);
     }
     return live_workers_;
@@ -100,11 +96,10 @@ class JobRun {
     TaskSummary summary =
         ParseSummary(ReadWorkerFile(context_.transport, files[0], stop_source_.get_token()));
     if (!result.segment || summary.segments.empty() || !runner_.stores_segments) return summary;
-    const std::vector<WorkerAddress> workers = ChooseReplicaWorkers(result.bucket);
-    RunInParallel(workers.size(), [&](size_t index) {
-      context_.CallWorker(workers[index], kStoreSegment, {summary.segments[0].id, files[1]},
-                          kBulkCallTimeout);
-    });
+    const std::vector<WorkerAddress> workers = OrderReplicaWorkers(result.bucket);
+    runner_.reservation.ReserveItems({summary.segments[0].id});
+    StoreReplicas(context_, {{summary.segments[0].id, files[1]}}, workers,
+                  std::min(workers.size(), kReplicaCount));
     return summary;
   }
 

@@ -8,6 +8,8 @@
 
 #include "common/threads.h"
 #include "local/snapshot/source_integrity.h"
+#include "local/snapshot/source_paths.h"
+#include "server/api/request_validation.h"
 #include "server/api/worker_protocol.h"
 
 namespace tercet {
@@ -25,11 +27,18 @@ std::vector<SourceFile> InspectEachFile(const CoordinatorContext& context, const
   std::vector<SourceFile> files(sources.size());
   const auto inspect_file = [&](size_t index) {
     const SourceLocation& source = sources[index];
-    files[index] = context.CallWorker(
-        source.worker, kInspectFile,
-        {request.table, source.path, request.csv_format, {source.display_name, request.KeepsRows()}},
-        kInspectionTimeout);
+    files[index] = context.CallWorker(source.worker, kInspectFile,
+                                      {request.table,
+                                       source.path,
+                                       request.csv_format,
+                                       {source.display_name, request.KeepsRows()},
+                                       context.federation.policy_hash},
+                                      kInspectionTimeout);
     files[index].worker = source.worker.name;
+    if (!source.version.empty() && !source.version.starts_with(files[index].version + " ")) {
+      throw UserError(fmt::format("{}: the file on {} has changed since the command started; add it again",
+                                  source.path, source.worker.name));
+    }
   };
   RunInParallel(indexes_by_worker.size(), [&](size_t worker) {
     const std::vector<size_t>& indexes =
@@ -39,31 +48,47 @@ std::vector<SourceFile> InspectEachFile(const CoordinatorContext& context, const
   return files;
 }
 
-}  // namespace
-
-std::vector<SourceLocation> FindSourceFiles(const CoordinatorContext& context,
-                                            const SnapshotImport& request) {
-  const std::vector<WorkerStatus> workers = context.runtime.ListWorkers();
+// Adds the matches of each worker with an import directory to `match_counts`, by worker name.
+std::vector<SourceLocation> MatchPatterns(const CoordinatorContext& context,
+                                          const std::vector<WorkerStatus>& workers,
+                                          const SnapshotImport& request,
+                                          std::map<std::string, size_t>& match_counts,
+                                          std::set<std::string>& warnings) {
   if (workers.size() < request.worker_count) {
     throw EnvironmentError(fmt::format("only {} of the {} workers with files have reached the coordinator",
                                        workers.size(), request.worker_count));
   }
-  std::map<std::string, std::vector<SourceLocation>> locations_by_identity;
+  const TableDefinition& table = GetTableToPublish(context.federation, request.table, context.organization);
+  std::map<nlohmann::json, std::vector<SourceLocation>> locations_by_identity;
   for (const std::string& pattern : request.worker_patterns) {
     size_t match_count = 0;
     size_t importing_count = 0;
     for (const WorkerStatus& status : workers) {
-      if (!status.is_live)
-        throw EnvironmentError(fmt::format("worker {} at {} is down, and may have files that match {}",
-                                           status.name, status.address, pattern));
+      if (!status.is_live) {
+        throw EnvironmentError(
+            fmt::format("worker {0} is down, and may have files that match {1}; start it, or run `tercet "
+                        "retire-worker {0}` if it will not return",
+                        status.name, pattern));
+      }
       const WorkerAddress worker{status.name, status.address};
       const std::optional<std::vector<MatchedFile>> files = context.CallWorker(worker, kMatchFiles, pattern);
       if (!files) continue;
       ++importing_count;
       match_count += files->size();
-      for (const MatchedFile& file : *files)
-        locations_by_identity[file.relative_path + " " + file.version].push_back(
-            {worker, file.path, file.path, file.relative_path});
+      match_counts[worker.name] += files->size();
+      for (const MatchedFile& file : *files) {
+        // Through a link, one file can supply the rows of several partitions.
+        const nlohmann::json identity = {file.relative_path, file.version,
+                                         ParsePartitionValues(table, file.path)};
+        std::vector<SourceLocation>& locations = locations_by_identity[identity];
+        const auto own = std::ranges::find_if(
+            locations, [&](const SourceLocation& location) { return location.worker.name == worker.name; });
+        if (own == locations.end()) {
+          locations.push_back({worker, file.path, file.path, file.relative_path, {}, file.version});
+        } else if (own->path != file.path) {
+          warnings.insert(fmt::format("{} and {} are one file, which was read once", own->path, file.path));
+        }
+      }
     }
     if (match_count == 0)
       throw UserError(fmt::format("no file below a worker's import_directory matches {}", pattern));
@@ -72,12 +97,27 @@ std::vector<SourceLocation> FindSourceFiles(const CoordinatorContext& context,
                                   importing_count, request.worker_count));
     }
   }
-  std::vector<SourceLocation> sources = request.uploads;
+  std::vector<SourceLocation> sources;
   for (const auto& [identity, locations] : locations_by_identity) {
     const SourceLocation& chosen = locations[sources.size() % locations.size()];
     sources.emplace_back(chosen).copies = locations;
   }
   return sources;
+}
+
+}  // namespace
+
+SourceListing FindSourceFiles(const CoordinatorContext& context, const std::vector<WorkerStatus>& workers,
+                              const std::vector<SnapshotImport>& requests) {
+  SourceListing listing;
+  std::map<std::string, size_t> match_counts;
+  for (const SnapshotImport& request : requests)
+    listing.files[request.table] = MatchPatterns(context, workers, request, match_counts, listing.warnings);
+  for (const auto& [name, match_count] : match_counts) {
+    if (match_count == 0)
+      listing.warnings.insert(fmt::format("no file in the import_directory of {} matches", name));
+  }
+  return listing;
 }
 
 std::vector<SourceFile> InspectSourceFiles(const CoordinatorContext& context, const SnapshotImport& request,
@@ -125,14 +165,17 @@ void MoveSourcesToLiveWorkers(std::vector<SourceLocation>& sources,
   };
   size_t moved_count = 0;
   for (SourceLocation& source : sources) {
-    if (is_live(source)) continue;
-    std::vector<SourceLocation> copies;
-    std::ranges::copy_if(source.copies, std::back_inserter(copies), is_live);
-    if (copies.empty())
-      throw EnvironmentError(fmt::format("worker {} is down, and no other worker has {}", source.worker.name,
-                                         source.display_name));
-    source = copies[moved_count++ % copies.size()];
-    source.copies = std::move(copies);
+    if (!is_live(source)) {
+      std::vector<SourceLocation> copies;
+      std::ranges::copy_if(source.copies, std::back_inserter(copies), is_live);
+      if (copies.empty())
+        throw EnvironmentError(fmt::format("worker {} is down, and no other worker has {}",
+                                           source.worker.name, source.display_name));
+      source = copies[moved_count++ % copies.size()];
+      source.copies = std::move(copies);
+    }
+    // The worker may have returned at another address.
+    source.worker = *std::ranges::find(live_workers, source.worker.name, &WorkerAddress::name);
   }
 }
 

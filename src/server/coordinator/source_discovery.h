@@ -10,13 +10,14 @@
 
 namespace tercet {
 
-// The uploads of `request`, and the files that match its patterns on any worker. Throws UserError if a
+// The files that match the patterns of `requests` on any of the known `workers`. Throws UserError if a
 // pattern matches nothing, and EnvironmentError if a worker is down: its files would be omitted.
-std::vector<SourceLocation> FindSourceFiles(const CoordinatorContext& context, const SnapshotImport& request);
+SourceListing FindSourceFiles(const CoordinatorContext& context, const std::vector<WorkerStatus>& workers,
+                              const std::vector<SnapshotImport>& requests);
 
 // A file that several workers have under one name, with equal content and modification time, is listed once,
 // and its entries in `sources` are merged. Throws UserError if only the times differ, and adds to `warnings`
-// for other files with equal content.
+// for other files with equal content. Also throws UserError if a file has changed since it was listed.
 std::vector<SourceFile> InspectSourceFiles(const CoordinatorContext& context, const SnapshotImport& request,
                                            std::vector<SourceLocation>& sources,
                                            std::vector<std::string>& warnings);

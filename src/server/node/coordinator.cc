@@ -24,6 +24,7 @@
 #include "server/coordinator/snapshot_compaction.h"
 #include "server/coordinator/snapshot_import.h"
 #include "server/coordinator/snapshot_pruning.h"
+#include "server/coordinator/source_discovery.h"
 #include "server/monitoring/coordinator_monitor.h"
 #include "server/node/service_loops.h"
 #include "server/postgres/server.h"
@@ -133,10 +134,24 @@ class Coordinator : public Node {
 
   void ServeUsers() {
     ServeWhenReady(kListLiveWorkers, [this](NoBody) { return context_.ListLiveWorkers(); });
-    ServeWhenReady(kAddSnapshots, [this](const std::vector<SnapshotImport>& requests) {
+    ServeWhenReady(kStartDelivery, [this](NoBody) {
+      log_.CatchUp(kLogTimeout);
+      return log_.GetIndex();
+    });
+    ServeWhenReady(kFindSourceFiles, [this](const std::vector<SnapshotImport>& requests) {
+      std::this_thread::sleep_until(worker_discovery_end_);
+      return FindSourceFiles(context_, replicas_.RefreshWorkers().ListKnownWorkers(), requests);
+    });
+    ServeWhenReady(kAddSnapshots, [this](const DeliveryRequest& request) {
       std::this_thread::sleep_until(worker_discovery_end_);
       CheckWorkerPolicies(context_);
-      return AddSnapshots(context_, replicas_, requests);
+      return AddSnapshots(context_, replicas_, deliveries_, request);
+    });
+    ServeMethod(transport_, kRenewDelivery,
+                [this](const std::string& attempt_id) { deliveries_.RenewAttempt(attempt_id); });
+    ServeWhenReady(kRetireWorker, [this](const std::string& name) {
+      std::this_thread::sleep_until(worker_discovery_end_);
+      replicas_.RefreshWorkers().RetireWorker(name);
     });
     ServeWhenReady(kListSnapshots, [this](NoBody) { return ListSnapshots(context_); });
     ServeWhenReady(kDropSnapshot, [this](uint64_t version) { DropSnapshot(context_, version); });
@@ -179,6 +194,7 @@ class Coordinator : public Node {
       return report;
     });
     ServeMethod(transport_, kDiagnose, [this](const std::string& policy_hash) {
+      std::this_thread::sleep_until(worker_discovery_end_);
       std::vector<Diagnosis> diagnoses = DiagnoseOrganization(
           context_, replicas_, output_shares_,
           policy_service_.FindSuccessor(policy_hash) ? federation_.policy_hash : policy_hash);
@@ -315,6 +331,7 @@ class Coordinator : public Node {
   PlanCache plan_cache_;
   const CoordinatorContext context_;
   SnapshotReplicas replicas_;
+  DeliveryTracker deliveries_{stop_source_.get_token()};
   SizePublisher size_publisher_;
   SnapshotCompactor compactor_;
   OutputShares output_shares_;

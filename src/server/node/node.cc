@@ -6,7 +6,7 @@
 #include <mutex>
 #include <thread>
 
-#include "common/files.h"
+#include "common/directory_lock.h"
 #include "common/threads.h"
 #include "server/node/coordinator.h"
 #include "server/node/worker.h"
@@ -24,9 +24,9 @@ class RestartableNode : public Node {
       : config_(config),
         options_(std::move(options)),
         file_federation_(LoadFederation(config.federation_file)),
+        state_lock_(config.state_directory),
         policies_(config.state_directory),
         is_file_replaced_(policies_.IsFileReplaced(file_federation_.policy_hash)) {
-    GetSystemFileSystem().CreateDirectories(config.state_directory);
     std::filesystem::permissions(config.state_directory, std::filesystem::perms::owner_all);
     StartServices(policies_.FindCurrentPolicy(file_federation_.policy_hash));
     restart_thread_ = std::jthread([this](const std::stop_token& stop_token) { ServeRestarts(stop_token); });
@@ -92,6 +92,7 @@ class RestartableNode : public Node {
   const NodeConfig config_;
   const NodeOptions options_;
   const Federation file_federation_;
+  const DirectoryLock state_lock_;
   PolicyStore policies_;
   const bool is_file_replaced_;
   std::mutex mutex_;

@@ -73,6 +73,7 @@ class Worker : public Node {
                                          .owns_process = options.owns_process};
     runtime_options.job_factories[std::string(kSnapshotJobKind)] = [this](const std::string& bytes) {
       const auto parameters = ConvertBody<SnapshotJobParameters>(DecodeBody(Payload(bytes)));
+      CheckWorkerPolicy(federation_, parameters.policy_hash);
       return std::make_shared<const SnapshotJob>(MakeCatalog(federation_, parameters.catalog),
                                                  parameters.request);
     };

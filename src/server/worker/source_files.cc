@@ -1,10 +1,12 @@
 #include "server/worker/source_files.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "common/crypto.h"
+#include "common/threads.h"
 #include "local/snapshot/source_integrity.h"
 #include "local/snapshot/source_paths.h"
 #include "server/storage/checksummed_store.h"
@@ -13,6 +15,8 @@ namespace tercet {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr size_t kMaxMissedRenewalCount = 12;
 
 bool IsBelow(const fs::path& path, const fs::path& directory) {
   return !directory.empty() &&
@@ -34,18 +38,27 @@ std::string HashFileEnds(const fs::path& path) {
 
 }  // namespace
 
+void CheckWorkerPolicy(const Federation& federation, const std::string& policy_hash) {
+  if (policy_hash != federation.policy_hash)
+    throw EnvironmentError("the worker has yet to restart with its coordinator's policy");
+}
+
 SourceFileService::SourceFileService(Transport& transport, const NodeConfig& config,
                                      const Federation& federation)
-    : federation_(federation), upload_directory_(fs::canonical(config.state_directory) / "uploads") {
-  if (!config.import_directory.empty()) import_directory_ = fs::canonical(config.import_directory);
+    : federation_(federation),
+      upload_directory_(fs::canonical(config.state_directory) / "uploads"),
+      import_directory_(config.import_directory) {
+  ResolveImportDirectory();
   GetSystemFileSystem().Remove(upload_directory_);
   GetSystemFileSystem().CreateDirectories(upload_directory_);
   transport.RegisterHandler(kUploadChunk, [this](const Request& request) {
+    const auto chunk = ConvertBody<UploadChunk>(request.header);
+    RenewUpload(chunk.upload_id);
     Message response;
-    response.header =
-        WriteChunk(ConvertBody<UploadChunk>(request.header), request.payload.GetBytes()).string();
+    response.header = WriteChunk(chunk, request.payload.GetBytes()).string();
     return response;
   });
+  ServeMethod(transport, kRenewUpload, [this](const std::string& upload_id) { RenewUpload(upload_id); });
   ServeMethod(transport, kRemoveUpload, [this](const std::string& upload_id) {
     GetSystemFileSystem().Remove(GetUploadDirectory(upload_id));
   });
@@ -54,11 +67,42 @@ SourceFileService::SourceFileService(Transport& transport, const NodeConfig& con
     return std::ranges::all_of(paths, [](const std::string& path) { return fs::exists(path); });
   });
   ServeMethod(transport, kInspectFile, [this](const InspectRequest& request) {
+    CheckWorkerPolicy(federation_, request.policy_hash);
     CheckSourcePath(request.path);
     InspectionOptions options = request.options;
     options.scratch_directory = upload_directory_;
     return InspectSourceFile(federation_.tables.at(request.table), request.path, request.csv_format, options);
   });
+  expiry_thread_ = std::jthread([this](const std::stop_token& stop_token) {
+    while (SleepFor(kUploadRenewalInterval, stop_token)) RemoveExpiredUploads();
+  });
+}
+
+void SourceFileService::RenewUpload(const std::string& upload_id) {
+  GetUploadDirectory(upload_id);  // validates it
+  const std::scoped_lock lock(mutex_);
+  missed_renewal_counts_[upload_id] = 0;
+}
+
+// It counts intervals instead of reading a clock, so that a pause of this process expires nothing.
+void SourceFileService::RemoveExpiredUploads() {
+  const std::scoped_lock lock(mutex_);
+  for (auto upload = missed_renewal_counts_.begin(); upload != missed_renewal_counts_.end();) {
+    std::error_code error;
+    const bool is_expired = ++upload->second > kMaxMissedRenewalCount;
+    if (is_expired) fs::remove_all(upload_directory_ / upload->first, error);
+    if (error) spdlog::warn("event=upload_not_removed cause={:?}", error.message());
+    upload = is_expired && !error ? missed_renewal_counts_.erase(upload) : std::next(upload);
+  }
+}
+
+fs::path SourceFileService::ResolveImportDirectory() const {
+  if (import_directory_.empty()) return {};
+  std::error_code error;
+  fs::path directory = fs::canonical(import_directory_, error);
+  if (!error) return directory;
+  throw EnvironmentError(
+      fmt::format("cannot access the import_directory {}: {}", import_directory_.string(), error.message()));
 }
 
 fs::path SourceFileService::GetUploadDirectory(const std::string& upload_id) const {
@@ -86,15 +130,16 @@ fs::path SourceFileService::WriteChunk(const UploadChunk& chunk, std::string_vie
 std::optional<std::vector<MatchedFile>> SourceFileService::MatchFiles(const std::string& pattern) const {
   std::vector<MatchedFile> files;
   if (import_directory_.empty()) return std::nullopt;
-  const fs::path absolute_pattern = import_directory_ / pattern;
-  if (!IsBelow(absolute_pattern, import_directory_)) {
+  const fs::path directory = ResolveImportDirectory();
+  const fs::path absolute_pattern = directory / pattern;
+  if (!IsBelow(absolute_pattern, directory)) {
     throw UserError(fmt::format("the pattern {} is outside the import_directory {}", pattern,
                                 import_directory_.string()));
   }
   for (const std::string& path : ExpandSourcePattern(absolute_pattern.lexically_normal())) {
     const std::string version = GetFileVersion(path);
     if (version.empty() || !fs::is_regular_file(path)) throw UserError("cannot read " + path + " as a file");
-    files.push_back({path, fs::relative(path, import_directory_), version + " " + HashFileEnds(path)});
+    files.push_back({path, fs::relative(path, directory), version + " " + HashFileEnds(path)});
   }
   return files;
 }
@@ -103,8 +148,9 @@ void SourceFileService::CheckSourcePath(const fs::path& path) const {
   if (IsBelow(path, upload_directory_)) {
     if (!fs::exists(path))
       throw EnvironmentError(fmt::format("the worker lost the upload {}", path.string()));
-  } else if (!IsBelow(path, import_directory_)) {
-    throw UserError(fmt::format("{} is outside the worker's import_directory", path.string()));
+  } else if (const fs::path directory = ResolveImportDirectory(); !IsBelow(path, directory)) {
+    throw UserError(fmt::format("{} is outside the worker's import_directory, which is now \"{}\"",
+                                path.string(), directory.string()));
   }
 }
 

@@ -3,11 +3,17 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
+#include <mutex>
+#include <thread>
 
 #include "server/api/user_protocol.h"
 #include "server/api/worker_protocol.h"
 
 namespace tercet {
+
+// Throws EnvironmentError unless `federation` has `policy_hash`, under which a snapshot will be logged.
+void CheckWorkerPolicy(const Federation& federation, const std::string& policy_hash);
 
 // Thread-safe.
 class SourceFileService {
@@ -18,13 +24,21 @@ class SourceFileService {
  private:
   std::filesystem::path GetUploadDirectory(const std::string& upload_id) const;
   std::filesystem::path WriteChunk(const UploadChunk& chunk, std::string_view bytes) const;
+  void RenewUpload(const std::string& upload_id);
+  // Removes the uploads whose clients have stopped renewing them.
+  void RemoveExpiredUploads();
+  // The present target of `import_directory_`, which may be a link that each export moves.
+  std::filesystem::path ResolveImportDirectory() const;
   std::optional<std::vector<MatchedFile>> MatchFiles(const std::string& pattern) const;
   // Throws UserError unless `path` is a source file, and EnvironmentError if it is a lost upload.
   void CheckSourcePath(const std::filesystem::path& path) const;
 
   const Federation& federation_;
   std::filesystem::path upload_directory_;  // canonical
-  std::filesystem::path import_directory_;  // canonical, or empty
+  std::filesystem::path import_directory_;  // as configured; may be empty
+  std::mutex mutex_;
+  std::map<std::string, size_t> missed_renewal_counts_;  // by upload ID
+  std::jthread expiry_thread_;
 };
 
 }  // namespace tercet

@@ -1,0 +1,14 @@
+#include "server/api/table_layout.h"
+
+#include <fmt/ranges.h>
+
+namespace tercet {
+
+std::string DescribeTableLayout(const TableDefinition& table) {
+  std::string text = fmt::format("{}", table.keys);
+  for (const ColumnDefinition& column : table.columns)
+    text += fmt::format(" {:?} {:?}", column.name, column.type.name);
+  return text;
+}
+
+}  // namespace tercet

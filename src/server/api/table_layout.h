@@ -1,0 +1,13 @@
+// Lets a coordinator check that a client's column and key indexes mean what its own do.
+#pragma once
+
+#include <string>
+
+#include "catalog/federation.h"
+
+namespace tercet {
+
+// A text that is equal for two tables if their columns' names and types, and their keys, are.
+std::string DescribeTableLayout(const TableDefinition& table);
+
+}  // namespace tercet

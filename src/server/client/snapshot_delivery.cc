@@ -1,0 +1,69 @@
+#include "server/client/snapshot_delivery.h"
+
+#include <algorithm>
+
+#include "common/crypto.h"
+#include "local/snapshot/source_integrity.h"
+#include "runtime/timeouts.h"
+#include "server/client/coordinator_watch.h"
+#include "server/client/file_upload.h"
+
+namespace tercet {
+
+SnapshotDelivery::SnapshotDelivery(Transport& transport, Endpoint coordinator,
+                                   std::vector<SnapshotImport> imports, std::chrono::milliseconds timeout)
+    : transport_(transport),
+      coordinator_(std::move(coordinator)),
+      imports_(std::move(imports)),
+      timeout_(timeout) {
+  for (const SnapshotImport& entry : imports_) {
+    for (const std::string& path : entry.files) file_versions_[path] = GetFileVersion(path);
+  }
+}
+
+template <typename RequestBody, typename ResponseBody>
+ResponseBody SnapshotDelivery::CallCoordinator(const Method<RequestBody, ResponseBody>& method,
+                                               const std::type_identity_t<RequestBody>& request) {
+  ResponseBody response{};
+  CallWhileResponsive(
+      [&](const CallOptions& options) {
+        response = CallMethod(transport_, coordinator_, method, request, options);
+      },
+      [&](const CallOptions& options) {
+        CallMethod(transport_, coordinator_, kRenewDelivery, attempt_id_, options);
+      },
+      timeout_);
+  return response;
+}
+
+void SnapshotDelivery::CheckFilesUnchanged() const {
+  for (const auto& [path, version] : file_versions_) CheckFileUnchanged(path, version);
+}
+
+std::vector<AddedSnapshot> SnapshotDelivery::RunAttempt() {
+  attempt_id_ = EncodeHex(GenerateRandomBytes(16));
+  if (!start_index_) start_index_ = CallCoordinator(kStartDelivery, nullptr);
+  if (!listing_) listing_ = CallCoordinator(kFindSourceFiles, imports_);
+  std::vector<WorkerAddress> workers = CallCoordinator(kListLiveWorkers, nullptr);
+  if (workers.empty()) throw EnvironmentError("waiting for a worker of " + coordinator_.organization);
+  DeliveryRequest request{imports_, attempt_id_, *start_index_};
+  FileUpload upload(transport_, std::move(workers), timeout_);
+  for (SnapshotImport& entry : request.imports) {
+    entry.uploads = upload.UploadFiles(entry.files);
+    entry.worker_files = listing_->files[entry.table];
+  }
+  CheckFilesUnchanged();
+  request.age_ms =
+      std::chrono::floor<std::chrono::milliseconds>(std::chrono::steady_clock::now() - start_time_).count();
+  request.timeout_ms = timeout_.count();
+  try {
+    std::vector<AddedSnapshot> added = CallCoordinator(kAddSnapshots, request);
+    if (!added.empty()) std::ranges::copy(listing_->warnings, std::back_inserter(added.front().warnings));
+    return added;
+  } catch (const EnvironmentError& error) {
+    if (std::string_view(error.what()).find(kStallMessage) == std::string_view::npos) throw;
+    throw StallError(error.what());
+  }
+}
+
+}  // namespace tercet

@@ -1,0 +1,33 @@
+// Decides whether a delivery may follow the snapshots that the log has by now, and commits it.
+#pragma once
+
+#include "server/coordinator/delivery_tracker.h"
+#include "server/coordinator/snapshot_replicas.h"
+
+namespace tercet {
+
+// For one attempt. Construct it before the attempt selects the bases of its appends.
+class DeliveryCommitter {
+ public:
+  DeliveryCommitter(const CoordinatorContext& context, SnapshotReplicas& replicas,
+                    const DeliveryTracker& tracker, const DeliveryRequest& request);
+
+  // Throws UserError if the delivery would override one whose command started later, if a base has been
+  // replaced, if an earlier attempt has committed, or if later dates would lack its rows.
+  void CheckPosition() const;
+  // Commits once the client has shown that it still waits, provided that CheckPosition holds up to the
+  // delivery's own entry. After an EnvironmentError it may still commit, unless one of its tables gets
+  // another snapshot first.
+  void CommitDelivery(DeliveryRecord delivery, DeliveryTracker::Attempt& attempt) const;
+
+ private:
+  bool IsConflict(const SnapshotImport& entry, const LoggedSnapshot& snapshot) const;
+
+  const CoordinatorContext& context_;
+  SnapshotReplicas& replicas_;
+  const DeliveryTracker& tracker_;
+  const DeliveryRequest& request_;
+  const uint64_t attempt_index_;  // the log's length at the construction
+};
+
+}  // namespace tercet

@@ -1,0 +1,48 @@
+// The workers that may hold this organization's data: every one that has ever run and is not retired.
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "server/api/worker_protocol.h"
+#include "server/coordinator/context.h"
+
+namespace tercet {
+
+inline constexpr size_t kReplicaCount = 2;
+
+struct WorkerInventory {
+  WorkerAddress worker;
+  StorageInventory items;
+};
+
+// Thread-safe.
+class StorageWorkers {
+ public:
+  explicit StorageWorkers(const CoordinatorContext& context);
+
+  // Sorted by name. A worker that has not reached this process has only a name.
+  std::vector<WorkerStatus> ListKnownWorkers() const;
+  // kReplicaCount, unless fewer workers are known.
+  size_t CountRequiredReplicas() const;
+  // The running workers. Throws EnvironmentError, naming the others, if they are too few for the replicas of
+  // a new snapshot.
+  std::vector<WorkerAddress> ListStorageWorkers() const;
+
+  // The inventories of the workers that respond. It also exchanges the roster with them.
+  std::vector<WorkerInventory> CollectInventories();
+  // Whether `inventories` has one of each known worker.
+  bool IncludesKnownWorkers(const std::vector<WorkerInventory>& inventories) const;
+
+  // Has no effect on a name that is in the roster, retired or not.
+  void AddWorkers(const std::set<std::string>& names);
+  // Stops waiting for the worker, until it runs again. Throws UserError if it is unknown or running.
+  void RetireWorker(const std::string& name);
+
+ private:
+  const CoordinatorContext& context_;
+  mutable RosterStore roster_;
+};
+
+}  // namespace tercet
