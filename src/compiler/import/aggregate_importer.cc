@@ -1,6 +1,7 @@
 #include "compiler/import/aggregate_importer.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "compiler/import/function_allow_list.h"
 #include "compiler/import/row_values.h"
@@ -65,6 +66,24 @@ ExpressionPtr NegateNumber(const ExpressionPtr& value) {
   return MakeFunction(Function::kSubtract, {value}, value->type);
 }
 
+// The value whose ascending order is the descending order of `value`, except that NaN ties with infinity.
+ExpressionPtr ReverseValues(const ExpressionPtr& value, bool can_be_nan) {
+  if (!can_be_nan) return NegateNumber(value);
+  return MakeCase({MakePredicate(Function::kIsNan, {value}),
+                   MakeConstant(-std::numeric_limits<double>::infinity(), kDoubleType), NegateNumber(value)});
+}
+
+// -1 for NaN and 0 for another value. The same quantile of it is negative if the descending one is NaN.
+ExpressionPtr RankNan(const ExpressionPtr& value) {
+  return NegateNumber(MakeCast(MakePredicate(Function::kIsNan, {value}), ParseType("INTEGER")));
+}
+
+// The inverse of NegateNumber for a result of `function`. Interpolation between opposite values gives +0.0.
+ExpressionPtr NegateQuantile(Function function, const ExpressionPtr& result) {
+  if (function != Function::kQuantileCont || result->type != kDoubleType) return NegateNumber(result);
+  return MakeFunction(Function::kSubtract, {MakeConstant(0.0, kDoubleType), result}, kDoubleType);
+}
+
 // A quantile in descending order is the negated quantile of the negated values.
 ImportedAggregate ImportQuantiles(const Json& json, AggregateCall call) {
   const Json& data = json.at("function_data");
@@ -72,22 +91,37 @@ ImportedAggregate ImportQuantiles(const Json& json, AggregateCall call) {
   const SqlType type =
       ImportType(is_list ? json.at("return_type").at("type_info").at("child_type") : json.at("return_type"));
   const bool is_descending = HasValue(data, "desc");
+  ExpressionPtr nan_rank;
   if (is_descending) {
     ExpressionPtr& value = call.arguments.front();
+    if (value->type == kDoubleType && FindCastOperand(value) == nullptr) nan_rank = RankNan(value);
+    if (nan_rank != nullptr && call.is_distinct)
+      RefuseConstruct("a quantile of DISTINCT values of type DOUBLE in descending order",
+                      "apply it to a SELECT DISTINCT subquery");
     if (value->type.kind == TypeKind::kInteger) value = MakeCast(value, kHugeintType);
     if (value->type != kHugeintType && value->type.kind != TypeKind::kDecimal && value->type != kDoubleType)
       RefuseConstruct("a quantile of type " + value->type.name + " in descending order",
                       "order it ascending, and use 1 - fraction");
-    value = NegateNumber(value);
+    value = ReverseValues(value, nan_rank != nullptr);
   }
   const SqlType call_type = is_descending && type.kind == TypeKind::kInteger ? kHugeintType : type;
   ImportedAggregate imported;
   std::vector<ExpressionPtr> results;
   for (const Json& fraction : data.at("quantiles")) {
     const ExpressionPtr result = MakeColumn(imported.calls.size(), call_type);
-    results.push_back(is_descending ? MakeCast(NegateNumber(result), type) : result);
+    results.push_back(is_descending ? MakeCast(NegateQuantile(call.function, result), type) : result);
     call.arguments = {call.arguments.front(), ImportValue(fraction)};
     imported.calls.push_back({call, call_type});
+    if (nan_rank == nullptr) continue;
+    const bool is_continuous = call.function == Function::kQuantileCont;
+    const ExpressionPtr rank =
+        MakeColumn(imported.calls.size(), is_continuous ? kDoubleType : nan_rank->type);
+    imported.calls.push_back(
+        {{call.function, {nan_rank, call.arguments.back()}, false, call.filter}, rank->type});
+    const ExpressionPtr zero = MakeConstant(is_continuous ? SqlValue(0.0) : SqlValue(BigInt(0)), rank->type);
+    results.back() =
+        MakeCase({MakePredicate(Function::kLess, {rank, zero}),
+                  MakeConstant(std::numeric_limits<double>::quiet_NaN(), kDoubleType), results.back()});
   }
   if (results.empty()) RefuseConstruct("an empty list of quantiles", "list at least one fraction");
   imported.result = is_list

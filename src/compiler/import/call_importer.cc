@@ -127,6 +127,12 @@ AggregateCall ImportAggregateFunction(const Json& json, const ExpressionImporter
     RefuseConstruct(GetFunctionName(call.function) + " with a list as its result",
                     "filter on row_number(), and aggregate with list(x ORDER BY y)");
   }
+  // Unlike median, quantile_cont rejects an INTERVAL, a UUID or a BLOB, and truncates nanoseconds. Only an
+  // owner evaluates those types.
+  if (call.function == Function::kMedian && call.arguments.at(0)->type.kind == TypeKind::kOther) {
+    call.arguments.resize(1);
+    return call;
+  }
   if (call.function == Function::kMedian) {
     const bool is_interpolated = call.arguments.at(0)->type.kind != TypeKind::kVarchar &&
                                  call.arguments[0]->type.kind != TypeKind::kBoolean;

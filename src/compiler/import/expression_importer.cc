@@ -1,7 +1,11 @@
 #include "compiler/import/expression_importer.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
+#include "common/error.h"
+#include "compiler/import/decimal_remainders.h"
 #include "compiler/import/function_allow_list.h"
 #include "compiler/import/row_values.h"
 #include "compiler/import/table_functions.h"
@@ -22,6 +26,45 @@ ExpressionPtr FoldLosslessCast(const ExpressionPtr& constant, const SqlType& typ
 
 bool HasNullType(const Json& json) {
   return json.contains("return_type") && json.at("return_type").at("id") == "NULL";
+}
+
+// The type in which DuckDB compares two fields. As there, NULL and a string literal adapt to the other field.
+SqlType FindCommonType(PublicDatabase& database, const ExpressionPtr& left, const ExpressionPtr& right) {
+  if (IsNullConstant(left) || (IsConstant(left) && left->type == kVarcharType)) return right->type;
+  try {
+    const std::string sql =
+        fmt::format("SELECT coalesce(NULL::{}, NULL::{})", left->type.name, right->type.name);
+    return ParseType(database.DescribeColumns(sql).at(0).second);
+  } catch (const UserError&) {
+    RefuseConstruct(fmt::format("a comparison of rows with fields of the types {} and {}", left->type.name,
+                                right->type.name),
+                    "cast one of the fields");
+  }
+}
+
+// `divisor` is the cast of an exact number to DOUBLE, or its folded value.
+ExpressionPtr ReplaceZeroWithNull(const ExpressionPtr& divisor) {
+  const ExpressionPtr exact = FindCastOperand(divisor);
+  ExpressionPtr null = MakeConstant({}, kDoubleType);
+  if (exact == nullptr) return divisor->value == SqlValue(0.0) ? null : divisor;
+  return MakeCase(
+      {MakePredicate(Function::kEqual, {exact, MakeConstant(BigInt(0), exact->type)}), null, divisor});
+}
+
+// DuckDB negates an unsigned integer modulo the size of its type, without an overflow error.
+ExpressionPtr NegateUnsigned(const ExpressionPtr& value) {
+  const BigInt size = GetTypeRange(value->type).maximum + 1;
+  if (size > GetTypeRange(kHugeintType).maximum)
+    RefuseConstruct("the negation of a " + value->type.name, "cast it to HUGEINT first");
+  const ExpressionPtr modulus = MakeConstant(size, kHugeintType);
+  const ExpressionPtr difference =
+      MakeFunction(Function::kSubtract, {modulus, MakeCast(value, kHugeintType)}, kHugeintType);
+  return MakeCast(MakeFunction(Function::kModulo, {difference, modulus}, kHugeintType), value->type);
+}
+
+bool IsUnsignedNegation(const ExpressionPtr& call) {
+  return call->function == Function::kSubtract && call->arguments.size() == 1 &&
+         call->type.kind == TypeKind::kInteger && GetTypeRange(call->type).minimum == 0;
 }
 
 }  // namespace
@@ -55,8 +98,24 @@ ExpressionPtr ExpressionImporter::ImportOperands(Function comparison, const Json
   const Json& right = json.at("right");
   if (!IsRowValue(left) || !IsRowValue(right))
     return MakePredicate(comparison, {ImportExpression(left), right_importer.ImportExpression(right)});
-  const std::vector<ExpressionPtr> left_fields = ImportRowFields(left);
-  return CompareRows(comparison, left_fields, right_importer.ImportRowFields(right));
+  std::vector<ExpressionPtr> left_fields = ImportRowFields(left);
+  std::vector<ExpressionPtr> right_fields = right_importer.ImportRowFields(right);
+  UnifyFieldTypes(left_fields, right_fields);
+  return CompareRows(comparison, left_fields, right_fields);
+}
+
+void ExpressionImporter::UnifyFieldTypes(std::vector<ExpressionPtr>& left,
+                                         std::vector<ExpressionPtr>& right) const {
+  if (left.size() != right.size()) {
+    RefuseConstruct(fmt::format("a comparison of rows with {} and {} fields", left.size(), right.size()),
+                    "select as many columns as the row has fields");
+  }
+  for (size_t index = 0; index < left.size(); ++index) {
+    if (left[index]->type == right[index]->type) continue;
+    const SqlType type = FindCommonType(database_, left[index], right[index]);
+    left[index] = FoldConstants(MakeCast(left[index], type));
+    right[index] = FoldConstants(MakeCast(right[index], type));
+  }
 }
 
 std::vector<ExpressionPtr> ExpressionImporter::ImportRowFields(const Json& json) const {
@@ -189,12 +248,14 @@ ExpressionPtr ExpressionImporter::ImportFunction(const Json& json) const {
   const Function function = ResolveScalarFunction(name);
   // The function_data of the allowed functions follows from their arguments, unless the binder removed some.
   CheckKeys(json, {"name", "arguments", "catalog_name", "schema_name", "has_serialize", "function_data",
-                   "is_operator"});
+                   "is_operator", kDecimalRemainderKey});
   std::vector<ExpressionPtr> arguments = ImportExpressions(json.at("children"));
   CheckArguments(function, arguments);
+  if (HasValue(json, kDecimalRemainderKey)) arguments.back() = ReplaceZeroWithNull(arguments.back());
   ExpressionPtr call = MakeFunction(function, std::move(arguments), ImportType(json.at("return_type")));
   if (IsRowGenerator(name)) CheckListSize(database_, call);
-  return FoldConstants(std::move(call));
+  call = FoldConstants(std::move(call));
+  return IsUnsignedNegation(call) ? NegateUnsigned(call->arguments.front()) : call;
 }
 
 ExpressionPtr ExpressionImporter::FoldConstants(ExpressionPtr expression) const {

@@ -36,6 +36,8 @@ class ExpressionImporter {
  private:
   ExpressionPtr ImportOutput(const Json& json) const;
   ExpressionPtr ImportRowMembership(const Json& operands) const;
+  // Casts each pair of fields to its common type, which the binder omits under ANY and ALL.
+  void UnifyFieldTypes(std::vector<ExpressionPtr>& left, std::vector<ExpressionPtr>& right) const;
   ExpressionPtr ImportReference(const Json& json) const;
   ExpressionPtr ImportCast(const Json& json) const;
   ExpressionPtr ImportCase(const Json& json) const;

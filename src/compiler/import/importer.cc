@@ -2,6 +2,8 @@
 
 #include "common/error.h"
 #include "compiler/import/aggregate_importer.h"
+#include "compiler/import/bound_groups.h"
+#include "compiler/import/decimal_remainders.h"
 #include "compiler/import/disclosure_rules.h"
 #include "compiler/import/operator_importer.h"
 #include "compiler/import/read_columns.h"
@@ -26,8 +28,10 @@ SqlType ParseAnswerType(const std::string& name) {
 BoundQuery BindQuery(PublicDatabase& database, const Federation& federation, const std::string& sql) {
   BoundQuery bound;
   try {
-    importer::CheckStatement(database, sql);
+    const importer::Json syntax_tree = importer::CheckStatement(database, sql);
     importer::Json document = importer::ParseSerializerOutput(database.SerializePlan(sql), sql);
+    importer::MarkDecimalRemainders(document.at("plans").at(0), syntax_tree);
+    importer::CorrectGroupKeys(document.at("plans").at(0), sql);
     importer::RestoreListOrders(document.at("plans").at(0));
     bound.plan = std::make_shared<const importer::Json>(std::move(document.at("plans").at(0)));
     bound.read_columns = importer::ListReadColumns(*bound.plan, federation);

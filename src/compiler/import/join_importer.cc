@@ -15,6 +15,23 @@ bool ReadsOnlyFirstColumns(const Json& json, size_t column_count) {
                              [&](const Json& member) { return ReadsOnlyFirstColumns(member, column_count); });
 }
 
+// DuckDB joins the domain of a correlated subquery with its aggregate, and then replaces NULL with 0 for
+// count, but not for regr_count. The last of `columns` are the calls of the right input of `join`.
+void RestoreEmptyCounts(const Json& join, std::vector<ExpressionPtr>& columns) {
+  const Json& aggregate = join.at("children").at(1);
+  if (join.at("children").at(0).at("type") != "LOGICAL_DELIM_GET" ||
+      aggregate.at("type") != "LOGICAL_AGGREGATE_AND_GROUP_BY")
+    return;
+  size_t index =
+      columns.size() - aggregate.at("expressions").size() - aggregate.at("grouping_functions").size();
+  for (const Json& call : aggregate.at("expressions")) {
+    ExpressionPtr& column = columns.at(index++);
+    if (call.at("name") == "regr_count")
+      column =
+          MakeFunction(Function::kCoalesce, {column, MakeConstant(BigInt(0), column->type)}, column->type);
+  }
+}
+
 }  // namespace
 
 Relation OperatorImporter::ImportJoin(const Json& json, const Requirements& required) {
@@ -41,6 +58,7 @@ Relation OperatorImporter::ImportJoin(const Json& json, const Requirements& requ
     if (HasValue(json, key)) conjuncts.push_back(MakeImporter(result).ImportExpression(json.at(key)));
   }
   if (name == "SEMI" || name == "ANTI") result.columns = left.columns;
+  if (name == "LEFT") RestoreEmptyCounts(json, result.columns);
   if (name == "RIGHT") std::swap(left, right);
   result.plan =
       builder_.AddJoin(kTypes.at(name), left.plan, right.plan, MakeConjunction(std::move(conjuncts)));

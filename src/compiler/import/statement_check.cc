@@ -163,19 +163,20 @@ Json ParseSerializerOutput(const std::string& output, const std::string& sql) {
                               FormatPosition(document, sql), message));
 }
 
-void CheckStatement(PublicDatabase& database, const std::string& sql) {
+Json CheckStatement(PublicDatabase& database, const std::string& sql) {
   if (sql.size() > kMaxSqlBytes) {
     throw UserError(
         fmt::format("the query has {} bytes, above the limit of {}; move long lists into a public table",
                     sql.size(), kMaxSqlBytes));
   }
   if (!IsUtf8Text(sql)) throw UserError("the query has a NUL byte or an invalid character; save it as UTF-8");
-  const Json statements = ParseSerializerOutput(SerializeSyntaxTree(database, sql), sql).at("statements");
+  Json statements = ParseSerializerOutput(SerializeSyntaxTree(database, sql), sql).at("statements");
   if (statements.size() != 1) {
     throw UserError(fmt::format("the query has {} statements; submit exactly one SELECT statement per query",
                                 statements.size()));
   }
   SyntaxTreeChecker().CheckNode(statements, 0);
+  return statements;
 }
 
 }  // namespace tercet::importer

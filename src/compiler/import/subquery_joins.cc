@@ -81,7 +81,17 @@ Relation BuildMarkJoin(PlanBuilder& builder, const Subquery& subquery, std::opti
   const auto add_exists = [&](ExpressionPtr condition, std::optional<bool> required_result) {
     return AddExists(builder, subquery, std::move(condition), required_result, result.plan);
   };
-  ExpressionPtr mark = add_exists(MakeConjunction(subquery.comparisons), required);
+  ExpressionPtr mark;
+  if (subquery.comparisons.size() > 1 && IsCallOf(subquery.comparisons.front(), {Function::kNotEqual})) {
+    // Two rows differ if any field does. Each field has a join of its own, with one inequality.
+    std::vector<ExpressionPtr> differences;
+    differences.reserve(subquery.comparisons.size());
+    for (const ExpressionPtr& comparison : subquery.comparisons)
+      differences.push_back(add_exists(comparison, required == false ? required : std::nullopt));
+    mark = MakeDisjunction(std::move(differences));
+  } else {
+    mark = add_exists(MakeConjunction(subquery.comparisons), required);
+  }
   // A comparison of row values is never NULL.
   const auto can_be_null = [](const ExpressionPtr& comparison) { return IsComparison(comparison); };
   if (required != true && std::ranges::any_of(subquery.comparisons, can_be_null)) {
