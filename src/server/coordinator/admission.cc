@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/crypto.h"
+#include "compiler/search/trial.h"
 #include "log/approval_rules.h"
 #include "log/reruns.h"
 #include "plan/hash_seed.h"
@@ -15,6 +16,7 @@
 #include "server/coordinator/policy_service.h"
 #include "server/coordinator/release_history.h"
 #include "server/coordinator/size_publisher.h"
+#include "server/plans/query_screen.h"
 #include "server/sql/query_identity.h"
 #include "server/sql/template_parser.h"
 
@@ -60,6 +62,26 @@ void RefuseUnlessApproved(const CoordinatorContext& context, const BatchRecord& 
   }
 }
 
+void RecordCompilation(const CoordinatorContext& context, const BatchRecord& batch, BatchQuery& query,
+                       const std::vector<std::string>& tables, const std::optional<std::string>& refusal) {
+  query.tables = tables;
+  query.absent_owners = ListAbsentOwners(context.federation, batch, tables);
+  query.refusal = refusal;
+  if (!refusal && batch.rerun_of.empty()) RefuseUnlessApproved(context, batch, query);
+}
+
+// So that no node compiles a text in its own process unless a child process has, and its owners approve it.
+void ScreenBatch(const CoordinatorContext& context, BatchRecord& batch) {
+  const std::vector<size_t> planned_queries = ListPlannedQueries(batch);
+  CompileInput input = MakeCompileInput(context, batch);
+  input.options.fingerprint_seed = 0;  // it decides no refusal, and differs between batches
+  const std::vector<ScreenedQuery> results = ScreenQueries(MakeCatalog(context.federation, input.catalog),
+                                                           input.queries, input.options, context.stop_token);
+  for (size_t index = 0; index < results.size(); ++index)
+    RecordCompilation(context, batch, batch.queries[planned_queries[index]], results[index].tables,
+                      results[index].refusal);
+}
+
 // Compiles the queries that are not refused yet. Returns false if it refused another one or divided the
 // tasks, so that the plan, which must be a function of the accepted queries alone, is obsolete.
 bool PlanQueries(const CoordinatorContext& context, BatchRecord& batch) {
@@ -71,10 +93,7 @@ bool PlanQueries(const CoordinatorContext& context, BatchRecord& batch) {
   for (size_t index = 0; index < planned_queries.size(); ++index) {
     const QueryPlan& query_plan = plan->queries.at(index);
     BatchQuery& query = batch.queries[planned_queries[index]];
-    query.tables = query_plan.tables;
-    query.absent_owners = ListAbsentOwners(context.federation, batch, query.tables);
-    query.refusal = query_plan.refusal;
-    if (!query.refusal && batch.rerun_of.empty()) RefuseUnlessApproved(context, batch, query);
+    RecordCompilation(context, batch, query, query_plan.tables, query_plan.refusal);
     query.shared_rows = query.refusal ? 0 : query_plan.cost.shared_rows;
   }
   if (ListPlannedQueries(batch) == planned_queries && FitBatchToParties(context, plan, batch)) return true;
@@ -174,6 +193,7 @@ BatchRecord MakeBatchRecord(const CoordinatorContext& context, const BatchReques
   if (context.federation.size_disclosure == SizeDisclosure::kApprovedQueries)
     batch.size_index = context.log.GetIndex();
   batch.fingerprint_seed = DeriveFingerprintSeed(batch);
+  ScreenBatch(context, batch);
   for (bool is_final = false; !is_final;) is_final = PlanQueries(context, batch);
   for (size_t index = 0; index < batch.queries.size(); ++index) {
     BatchQuery& query = batch.queries[index];
@@ -191,6 +211,16 @@ std::string HashRequest(const BatchRequest& request) {
   }
   fields["batch_id"] = RemoveBatchQualifier(request.batch_id);
   return ComputeSha256Hex(EncodeBody(fields).payload.GetBytes());
+}
+
+// A template counts without its permitted values, which a later approval may change.
+std::string HashRequestByTemplateIds(BatchRequest request) {
+  for (QueryText& query : request.queries) {
+    CatchRefusal([&] {
+      if (const auto query_template = ParseTemplate(query.sql)) query.sql = query_template->ComputeId();
+    });
+  }
+  return HashRequest(request);
 }
 
 // The inputs of `batch` that a new batch for `request` would not read.
@@ -213,7 +243,8 @@ std::optional<Admission> RepeatBatch(const CoordinatorContext& context, const Lo
                                      const BatchRequest& request, const std::string& request_hash) {
   const bool is_own =
       batch.IsNamedBy(context.organization) || request.batch_id.find('@') != std::string::npos;
-  if (batch.record->request_hash != request_hash) {
+  // Up to record format 2, the hash covered the whole file of a template.
+  if (batch.record->request_hash != request_hash && batch.record->request_hash != HashRequest(request)) {
     if (!is_own) return std::nullopt;
     throw UserError(
         fmt::format("batch {} exists with other queries, recipient or versions; choose another batch ID",
@@ -326,7 +357,7 @@ Admission AdmitBatch(const CoordinatorContext& context, const BatchRequest& user
   ValidateOrganizations(context.federation, user_request.absent_owners);
   BatchRequest request = user_request;
   request.recipient = ResolveRecipient(context.federation, request.recipient);
-  const std::string request_hash = HashRequest(request);
+  const std::string request_hash = HashRequestByTemplateIds(request);
   context.log.CatchUp(kLogTimeout);
   for (int attempt = 1;; ++attempt) {
     std::string logged_id;

@@ -12,6 +12,7 @@
 #include "server/coordinator/consent.h"
 #include "server/coordinator/logged_catalog.h"
 #include "server/coordinator/policy_service.h"
+#include "server/plans/query_screen.h"
 #include "server/sql/query_identity.h"
 #include "server/sql/sql_tokens.h"
 #include "server/sql/template_parser.h"
@@ -215,10 +216,12 @@ std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context,
   Catalog catalog =
       MakeCatalog(context.federation, LoadCatalogContent(context, versions, context.log.GetIndex()));
   AddPlaceholderManifests(catalog);
-  const BatchPlan plan = CompileBatch(
-      catalog, BindValidTemplates(request.queries),
+  std::vector<QueryText> bound_queries = BindValidTemplates(request.queries);
+  const BatchPlan plan = CompileScreenedBatch(
+      catalog, bound_queries,
       {.recipient = record.recipient,
-       .defers_plan_refusals = context.federation.size_disclosure == SizeDisclosure::kApprovedQueries});
+       .defers_plan_refusals = context.federation.size_disclosure == SizeDisclosure::kApprovedQueries},
+      context.stop_token);
 
   PublicDatabase database(Catalog{});
   ApprovalHistory history{ListRecipientApprovals(context, record.recipient),
