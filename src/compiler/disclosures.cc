@@ -108,8 +108,8 @@ std::string DescribeGranularity(const Federation& federation, const OutputLineag
   }
   if (!entities.empty())
     return fmt::format("The answer can describe individuals: it has rows per {}.", fmt::join(entities, ", "));
-  if (groups.empty()) return "The answer's rows are not grouped by a key.";
-  return fmt::format("The answer's rows are grouped by {}, and not by a key.", fmt::join(groups, ", "));
+  if (groups.empty()) return fmt::format("{}not grouped by a key.", kCoarseRowsPrefix);
+  return fmt::format("{}grouped by {}, and not by a key.", kCoarseRowsPrefix, fmt::join(groups, ", "));
 }
 
 std::vector<std::string> ListDisclosures(const Federation& federation, const Query& query,

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "catalog/federation.h"
@@ -10,6 +11,9 @@
 #include "plan/plan_rewriting.h"
 
 namespace tercet {
+
+// Starts the disclosure that no row of the answer is about one entity.
+inline constexpr std::string_view kCoarseRowsPrefix = "The answer's rows are ";
 
 struct QueryExposure {
   // The tables that the query reads, and the public tables that give their columns' domains. Sorted.

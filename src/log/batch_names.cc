@@ -32,7 +32,7 @@ const LoggedBatch* FindAttempt(const LogState& state, const std::string& organiz
 }
 
 const LoggedBatch& GetOriginal(const LogState& state, const LoggedBatch& batch) {
-  return batch.original_id.empty() ? batch : state.GetBatches().at(batch.original_id);
+  return state.GetBatches().at(batch.original_id.empty() ? batch.record->batch_id : batch.original_id);
 }
 
 }  // namespace

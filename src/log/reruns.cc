@@ -26,7 +26,7 @@ const LoggedBatch& GetLastAttempt(const LogState& state, const LoggedBatch& orig
     const LoggedBatch& rerun = state.GetBatches().at(rerun_id);
     if (rerun.record->rerun_queries.contains(query)) return rerun;
   }
-  return original;
+  return state.GetBatches().at(original.record->batch_id);
 }
 
 std::optional<std::string> FindRerunObjection(const LogState& state, const BatchRecord& rerun, size_t query) {

@@ -116,19 +116,29 @@ void RunFetch(const BatchOptions& options) {
     throw CLI::RuntimeError(kExitFailure);
 }
 
-void RunBatch(const BatchOptions& options) {
-  ValidateAnswerOptions(options.answers, options.query_paths.size());
-  const std::unique_ptr<Client> client = options.client.MakeClient();
-  const std::string recipient = client->ResolveRecipient(options.recipient);
-  if (recipient != client->GetOrganization()) {
+BatchStatus SubmitOwnBatch(Client& client, const BatchOptions& options, const std::string& batch_id) {
+  const std::string recipient = client.ResolveRecipient(options.recipient);
+  if (recipient != client.GetOrganization()) {
     throw UserError(
         fmt::format("only users of {} may fetch these answers; use `tercet submit` instead", recipient));
   }
+  if (options.approves) client.Approve({ReadQueryFiles(options.query_paths), options.recipient});
+  std::cerr << fmt::format("submitting batch {}\n", batch_id);
+  return SubmitBatch(client, options, batch_id);
+}
+
+void RunBatch(const BatchOptions& options) {
+  ValidateAnswerOptions(options.answers, options.query_paths.size());
+  const std::unique_ptr<Client> client = options.client.MakeClient();
   const std::string batch_id =
       options.batch_id.empty() ? "run-" + EncodeHex(GenerateRandomBytes(6)) : options.batch_id;
-  if (options.approves) client->Approve({ReadQueryFiles(options.query_paths), options.recipient});
-  std::cerr << fmt::format("submitting batch {}\n", batch_id);
-  const BatchStatus status = SubmitBatch(*client, options, batch_id);
+  BatchStatus status;
+  try {
+    status = SubmitOwnBatch(*client, options, batch_id);
+  } catch (const std::runtime_error&) {
+    RemoveStaleAnswers(batch_id, options.query_paths, options.answers);
+    throw;
+  }
   std::cerr << FormatWarnings(status);
   if (!WriteBatchAnswers(*client, WaitWithProgress(*client, status.batch_id), {}, options.answers))
     throw CLI::RuntimeError(kExitFailure);

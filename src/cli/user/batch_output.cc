@@ -125,17 +125,26 @@ std::filesystem::path GetAnswerPath(const AnswerOptions& options, const std::str
          (name + (is_partial ? ".partial." : ".") + (format == "table" ? "txt" : extension));
 }
 
+void RemoveAnswerFiles(const AnswerOptions& options, const std::string& name, bool removes_all_formats) {
+  std::set<std::string> formats = {GetFormatName(options)};
+  if (removes_all_formats) formats.insert({"csv", "json", "parquet", "table"});
+  for (const std::string& format : formats) {
+    for (const bool is_partial : {false, true})
+      std::filesystem::remove(GetAnswerPath(options, name, is_partial, format));
+  }
+}
+
+std::filesystem::path GetProvenancePath(const AnswerOptions& options, const std::string& batch_id) {
+  ValidateBatchId(batch_id);
+  return std::filesystem::absolute(options.output_directory / (batch_id + ".provenance.json"));
+}
+
 // An earlier batch's file must not pass for the answer of a query that has none, or whose fetch fails.
 void RemoveEarlierAnswers(const BatchStatus& status, const std::vector<std::string>& query_names,
                           const AnswerOptions& options) {
   for (const QueryStatus& query : status.queries) {
     if (std::ranges::count(query_names, query.name) == 0) continue;
-    std::set<std::string> formats = {GetFormatName(options)};
-    if (query.state != QueryState::kReleased) formats.insert({"csv", "json", "parquet", "table"});
-    for (const std::string& format : formats) {
-      for (const bool is_partial : {false, true})
-        std::filesystem::remove(GetAnswerPath(options, query.name, is_partial, format));
-    }
+    RemoveAnswerFiles(options, query.name, /*removes_all_formats=*/query.state != QueryState::kReleased);
   }
 }
 
@@ -233,6 +242,14 @@ void ValidateAnswerOptions(const AnswerOptions& options, size_t query_count) {
   }
 }
 
+void RemoveStaleAnswers(const std::string& batch_id, const std::vector<std::filesystem::path>& query_paths,
+                        const AnswerOptions& options) {
+  if (options.output_directory.empty() || std::filesystem::exists(GetProvenancePath(options, batch_id)))
+    return;
+  for (const std::filesystem::path& path : query_paths)
+    RemoveAnswerFiles(options, path.stem().string(), /*removes_all_formats=*/true);
+}
+
 bool WriteBatchAnswers(Client& client, const BatchStatus& status, std::vector<std::string> query_names,
                        const AnswerOptions& options) {
   ValidateFetchingOrganization(client.GetOrganization(), status.recipient, status.batch_id);
@@ -258,10 +275,8 @@ bool WriteBatchAnswers(Client& client, const BatchStatus& status, std::vector<st
   if (options.output_directory.empty() && answer_count > 0)
     std::cerr << FormatProvenanceLine(status) << '\n' << FormatInputDates(status);
   if (!options.output_directory.empty() && answer_count > 0) {
-    ValidateBatchId(status.batch_id);
-    WriteFileAtomically(
-        std::filesystem::absolute(options.output_directory / (status.batch_id + ".provenance.json")),
-        FormatJson(MakeProvenance(status, texts)));
+    WriteFileAtomically(GetProvenancePath(options, status.batch_id),
+                        FormatJson(MakeProvenance(status, texts)));
   }
   return answer_count == query_names.size();
 }

@@ -6,7 +6,6 @@
 
 #include "cli/commands.h"
 #include "cli/user/client_options.h"
-#include "common/error.h"
 #include "common/text_table.h"
 
 namespace tercet {
@@ -43,12 +42,7 @@ void RunPurge(const PurgeOptions& options) {
   const std::unique_ptr<Client> client = options.client.MakeClient();
   std::vector<BatchStatus> batches =
       options.batch_ids.empty() ? SelectOldBatches(*client, options) : std::vector<BatchStatus>();
-  for (const std::string& batch_id : options.batch_ids) {
-    batches.push_back(client->GetStatus(batch_id));
-    // The log takes a batch for finished before its recipient has seen that it needs a rerun.
-    if (!batches.back().IsFinished())
-      throw UserError(fmt::format("batch {} is running; wait for it or cancel it", batch_id));
-  }
+  for (const std::string& batch_id : options.batch_ids) batches.push_back(client->GetStatus(batch_id));
   std::vector<std::string> batch_ids;
   std::ranges::transform(batches, std::back_inserter(batch_ids), &BatchStatus::GetExactId);
   if (!options.is_dry_run && !batch_ids.empty()) client->PurgeBatches(batch_ids);

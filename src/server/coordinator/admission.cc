@@ -252,10 +252,14 @@ std::optional<Admission> RepeatBatch(const CoordinatorContext& context, const Lo
   }
   const std::vector<std::string> replaced = ListReplacedInputs(context, *batch.record, request);
   const auto is_unanswered = [](const QueryOutcome& outcome) { return !outcome.message.empty(); };
-  if (!is_own && (!replaced.empty() || std::ranges::any_of(batch.outcomes, is_unanswered)))
+  if (!is_own && (!replaced.empty() || batch.is_purged || std::ranges::any_of(batch.outcomes, is_unanswered)))
     return std::nullopt;
-  // Without the record, a repetition after the next delivery would start another batch.
-  if (!is_own) context.log.CommitRecord(BatchAliasRecord{batch.record->batch_id}, kLogTimeout);
+  try {
+    // Without the record, a repetition after the next delivery would start another batch.
+    if (!is_own) context.log.CommitRecord(BatchAliasRecord{batch.record->batch_id}, kLogTimeout);
+  } catch (const UserError&) {
+    return std::nullopt;  // a concurrent request has logged a batch of this organization
+  }
   std::string warning = fmt::format("batch {} was already accepted at {}, and does not run again",
                                     request.batch_id, FormatUnixTime(batch.unix_time));
   if (!replaced.empty())

@@ -12,6 +12,7 @@
 #include "server/coordinator/consent.h"
 #include "server/coordinator/logged_catalog.h"
 #include "server/coordinator/policy_service.h"
+#include "server/coordinator/template_review.h"
 #include "server/plans/query_screen.h"
 #include "server/sql/query_identity.h"
 #include "server/sql/sql_tokens.h"
@@ -217,11 +218,10 @@ std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context,
       MakeCatalog(context.federation, LoadCatalogContent(context, versions, context.log.GetIndex()));
   AddPlaceholderManifests(catalog);
   std::vector<QueryText> bound_queries = BindValidTemplates(request.queries);
-  const BatchPlan plan = CompileScreenedBatch(
-      catalog, bound_queries,
-      {.recipient = record.recipient,
-       .defers_plan_refusals = context.federation.size_disclosure == SizeDisclosure::kApprovedQueries},
-      context.stop_token);
+  const CompileOptions options{
+      .recipient = record.recipient,
+      .defers_plan_refusals = context.federation.size_disclosure == SizeDisclosure::kApprovedQueries};
+  const BatchPlan plan = CompileScreenedBatch(catalog, bound_queries, options, context.stop_token);
 
   PublicDatabase database(Catalog{});
   ApprovalHistory history{ListRecipientApprovals(context, record.recipient),
@@ -236,6 +236,8 @@ std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context,
     report.recipient = record.recipient;
     report.sql = query.sql;
     try {
+      if (const auto query_template = report.refusal ? std::nullopt : ParseTemplate(query.sql))
+        AddArgumentDisclosures(catalog, *query_template, options, context.stop_token, report.disclosures);
       AddApproval(context, database, query, request.pinned_inputs, history, report, record);
       report.is_approved |= !request.is_dry_run && report.is_required;
     } catch (const UserError& error) {

@@ -112,11 +112,14 @@ std::map<InfoKey, ApprovalInfo> ListRequests(const CoordinatorContext& context, 
   return infos;
 }
 
+// Of `sql` for this organization, and in force.
 size_t CountApprovals(const CoordinatorContext& context, const std::string& sql) {
   const std::string sql_hash = ComputeSha256Hex(sql);
   return context.log.ReadState([&](const LogState& state) {
     return std::ranges::count_if(context.federation.organizations, [&](const auto& organization) {
-      return state.GetApprovals().HasApproval(organization.first, sql_hash, context.organization);
+      const Approval* approval = state.GetApprovals().FindApproval(
+          organization.first, sql_hash, context.organization, context.federation.policy_hash);
+      return approval != nullptr && !approval->IsExpiredAt(std::time(nullptr));
     });
   });
 }
@@ -127,7 +130,7 @@ std::optional<std::string> FindApprovedLayout(const CoordinatorContext& context,
   return context.log.ReadState([&](const LogState& state) -> std::optional<std::string> {
     for (const Approval* approval : state.GetApprovals().ListApprovals(context.federation.policy_hash)) {
       if (approval->recipient == context.organization && approval->query.query_id == query_id &&
-          !approval->query.sql.empty())
+          !approval->query.sql.empty() && !approval->IsExpiredAt(std::time(nullptr)))
         return NormalizeSql(approval->query.sql);
     }
     return std::nullopt;
@@ -173,6 +176,8 @@ std::vector<std::string> DescribeTerms(const ApprovedQuery& query, const Approva
 
 RequestedRuns ListRequestedRuns(const LogState& state, const std::string& owner) {
   RequestedRuns runs;
+  // The ID and that of format 2, by text and template ID. Nightly batches repeat their texts.
+  std::map<std::pair<std::string_view, std::string_view>, std::vector<std::string>> ids_by_text;
   for (const LoggedBatch* batch : state.GetBatchSequence()) {
     const std::string& recipient = batch->record->recipient;
     const auto is_decided = [&](const std::string& query_id) {
@@ -180,10 +185,13 @@ RequestedRuns ListRequestedRuns(const LogState& state, const std::string& owner)
     };
     for (size_t index = 0; index < batch->record->queries.size(); ++index) {
       const BatchQuery& query = batch->record->queries[index];
-      if (!query.awaited_owners.contains(owner) || !IsApprovable(query)) continue;
-      const std::string query_id = ComputeCanonicalId(GetSubmittedText(query));
-      if (!is_decided(query_id) && !is_decided(ComputeQueryId(GetSubmittedText(query))))
-        runs[{query_id, recipient}].push_back({batch, index});
+      if (!query.awaited_owners.contains(owner)) continue;
+      const auto [entry, is_new] = ids_by_text.try_emplace({GetSubmittedText(query), query.template_id});
+      std::vector<std::string>& ids = entry->second;
+      if (is_new && IsApprovable(query))
+        ids = {ComputeCanonicalId(GetSubmittedText(query)), ComputeQueryId(GetSubmittedText(query))};
+      if (!ids.empty() && std::ranges::none_of(ids, is_decided))
+        runs[{ids.front(), recipient}].push_back({batch, index});
     }
   }
   return runs;

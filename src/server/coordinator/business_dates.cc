@@ -37,9 +37,9 @@ std::vector<std::string> ListMissingInputs(const CoordinatorContext& context, co
       const bool is_current = !date.empty() && date <= request.business_date &&
                               std::cmp_less_equal(business_day - ParseIsoDate(date), table.max_age_days);
       if (is_current || (!table.is_public && request.absent_owners.contains(owner))) continue;
-      missing_by_table[name].push_back(
-          fmt::format("{} of {} ({})", name, owner,
-                      date.empty() ? "no earlier delivery with --as-of" : "delivered for " + date));
+      missing_by_table[name].push_back(fmt::format(
+          "{} of {} ({})", name, owner,
+          date.empty() ? "no earlier delivery with --as-of, or it was pruned" : "delivered for " + date));
     }
   }
   std::vector<std::string> missing;

@@ -16,14 +16,15 @@ json CompileAlone(const json& request) {
   const QueryPlan query =
       CompileBatch(DecodeCatalog(request.at("catalog")), {request.at("query").get<QueryText>()}, options)
           .queries.at(0);
-  return {{"refusal", query.refusal}, {"tables", query.tables}};
+  return {{"refusal", query.refusal}, {"tables", query.tables}, {"disclosures", query.disclosures}};
 }
 
 ScreenedQuery ScreenQuery(const json& request, const std::stop_token& stop_token) {
   try {
     const json response = CallIsolatedCached(kScreenQuery, request, kCompilationLimits, stop_token);
-    return {response.at("refusal").get<std::optional<std::string>>(),
-            response.at("tables").get<std::vector<std::string>>()};
+    return {.refusal = response.at("refusal").get<std::optional<std::string>>(),
+            .tables = response.at("tables").get<std::vector<std::string>>(),
+            .disclosures = response.at("disclosures").get<std::vector<std::string>>()};
   } catch (const IsolatedCallError& error) {
     return {.refusal = DescribeFatalQuery(error), .is_fatal = true};
   }

@@ -17,6 +17,7 @@ struct ScreenedQuery {
   std::optional<std::string> refusal;
   std::vector<std::string> tables;  // as in QueryPlan
   bool is_fatal = false;            // the child process died or was killed, so no node may compile the query
+  std::vector<std::string> disclosures;  // as in QueryPlan
 };
 
 extern const IsolatedFunction kScreenQuery;
