@@ -6,9 +6,11 @@
 #include "catalog/publisher_copy.h"
 #include "common/error.h"
 #include "compiler/import/importer.h"
+#include "compiler/lineage/column_cardinality.h"
 #include "compiler/lineage/entity_selection.h"
 #include "compiler/passes/fixed_point_sums.h"
 #include "compiler/passes/optimizer.h"
+#include "plan/analysis/dependency_graph.h"
 #include "plan/analysis/relation_signature.h"
 #include "plan/canonical_plan.h"
 #include "plan/expression_traits.h"
@@ -17,6 +19,9 @@
 namespace tercet {
 namespace {
 
+// A row that counts this often stays far below the floor and the noise of a bound.
+constexpr uint64_t kMaxRepetitions = 64;
+
 // Expressions over the columns of one node.
 using Key = std::vector<ExpressionPtr>;
 
@@ -24,26 +29,6 @@ ColumnSet ListKeyColumns(const Key& key) {
   ColumnSet columns;
   for (const ExpressionPtr& expression : key) columns.merge(GetColumns(expression));
   return columns;
-}
-
-// The expressions of `key` that input `input` of `node` determines, over that input's columns.
-Key MapKeyToInput(const PlanPtr& node, size_t input, const Key& key) {
-  Substitution definitions;
-  if (node->GetIf<Project>() != nullptr || node->GetIf<Aggregate>() != nullptr) {
-    definitions = GetDefinitions(node);
-  } else {
-    const std::vector<PlanColumn>& columns = node->inputs[input]->columns;
-    for (size_t index = 0; index < columns.size(); ++index)
-      definitions[(node->GetIf<Union>() != nullptr ? node->columns : columns)[index].id] =
-          MakeColumn(columns[index]);
-  }
-  Key mapped;
-  for (const ExpressionPtr& expression : key) {
-    if (std::ranges::all_of(GetColumns(expression),
-                            [&](ColumnId column) { return definitions.contains(column); }))
-      mapped.push_back(Substitute(expression, definitions));
-  }
-  return mapped;
 }
 
 // The key by which `node` joins, groups or partitions its input `input`.
@@ -115,11 +100,15 @@ class StatisticLister {
                                  std::min(floor_, kFewValuesBound);
     };
     if (!has_many_rows_per_key(0) || !has_many_rows_per_key(1)) return;
-    for (const size_t side : {0, 1}) {
-      if (analyzer_.GetPlacement(join->inputs[side]).placement != Placement::kLocal) continue;
-      for (const SizeKind kind : {SizeKind::kMaxGroupSize, SizeKind::kPairCount})
-        AddStatistic(kind, join->inputs[side], GetOperatorKey(join, side));
-    }
+    for (const size_t side : {0, 1}) BoundGroupSizes(join->inputs[side], GetOperatorKey(join, side));
+  }
+
+  void BoundGroupSizes(const PlanPtr& node, const Key& key) {
+    if (analyzer_.GetPlacement(node).placement != Placement::kLocal) return;
+    const bool has_maximum = AddStatistic(SizeKind::kMaxGroupSize, node, key);
+    if (AddStatistic(SizeKind::kPairCount, node, key) && has_maximum) return;
+    for (const size_t input : ListUnrepeatedInputs(node, key, analyzer_))
+      BoundGroupSizes(node->inputs[input], MapKeyToInput(node, input, key));
   }
 
   void BoundRows(const PlanPtr& node) {
@@ -230,6 +219,39 @@ class StatisticLister {
     });
   }
 
+  // A bound on how often a private row can count in `node`, other than through the rows of its own entity.
+  uint64_t BoundRepetitions(const PlanPtr& node) const {
+    if (analyzer_.GetPlacement(node).placement == Placement::kPublic) return 0;
+    const bool is_product = node->GetIf<Join>() != nullptr && CountRowSources(node) == 2;
+    uint64_t repetitions = node->inputs.empty() ? 1 : 0;
+    for (size_t input = 0; input < CountRowSources(node); ++input) {
+      const uint64_t count = BoundRepetitions(node->inputs[input]);
+      repetitions = is_product ? std::max(repetitions, MultiplyBounds(count, BoundMatches(node, input)))
+                               : AddBounds(repetitions, count);
+    }
+    return repetitions;
+  }
+
+  // The matches of a row of the input `side` of `join`. A lookup and a join on an identifier count as one.
+  uint64_t BoundMatches(const PlanPtr& join, size_t side) const {
+    const PlanPtr& other = join->inputs[1 - side];
+    const ColumnSet key = GetPlainColumns(GetOperatorKey(join, side));
+    const ColumnSet other_key = GetPlainColumns(GetOperatorKey(join, 1 - side));
+    if (analyzer_.GetPlacement(other).placement == Placement::kPublic)
+      return std::max<uint64_t>(analyzer_.GetGroupSizeBound(other, other_key), 1);
+    const auto is_identifier = [&](ColumnId column) {
+      return std::ranges::any_of(analyzer_.TraceOrigins(other, {column}), [&](const KeyOrigin& origin) {
+        const ColumnReference reference{origin.table, origin.column_indexes.front()};
+        return IsIdentifierColumn(analyzer_.GetCatalog().federation, reference) &&
+               !HasFewValues(analyzer_.GetCatalog(), reference);
+      });
+    };
+    if (analyzer_.IsUniquePerOwner(join->inputs[side], key) || analyzer_.IsUniquePerOwner(other, other_key) ||
+        std::ranges::any_of(other_key, is_identifier))
+      return 1;
+    return std::max<uint64_t>(analyzer_.GetGroupSizeBound(other, other_key), 1);
+  }
+
   // True if `node` removes rows by anything but a lookup without a match.
   static bool IsSelective(const PlanPtr& node) {
     const auto* join = node->GetIf<Join>();
@@ -257,6 +279,7 @@ class StatisticLister {
     }
     // A mere lookup has the bounds of its private input.
     if (reads_public_table && !is_selective) return false;
+    if (BoundRepetitions(statistic.relation) > kMaxRepetitions) return false;
     if (CanSelectEntity(statistic, analyzer_.GetCatalog())) return false;
     if (ids_.insert(statistic.id).second) statistics_.push_back(std::move(statistic));
     return !reads_public_table;

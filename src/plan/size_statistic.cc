@@ -72,6 +72,47 @@ std::vector<PublishedStatistic> ListPublishedStatistics(const PlanPtr& relation,
   return statistics;
 }
 
+std::vector<ExpressionPtr> MapKeyToInput(const PlanPtr& node, size_t input,
+                                         const std::vector<ExpressionPtr>& key) {
+  Substitution definitions;
+  if (node->GetIf<Project>() != nullptr || node->GetIf<Aggregate>() != nullptr) {
+    definitions = GetDefinitions(node);
+  } else {
+    const std::vector<PlanColumn>& columns = node->inputs[input]->columns;
+    for (size_t index = 0; index < columns.size(); ++index)
+      definitions[(node->GetIf<Union>() != nullptr ? node->columns : columns)[index].id] =
+          MakeColumn(columns[index]);
+  }
+  std::vector<ExpressionPtr> mapped;
+  for (const ExpressionPtr& expression : key) {
+    if (std::ranges::all_of(GetColumns(expression),
+                            [&](ColumnId column) { return definitions.contains(column); }))
+      mapped.push_back(Substitute(expression, definitions));
+  }
+  return mapped;
+}
+
+std::vector<size_t> ListUnrepeatedInputs(const PlanPtr& node, const std::vector<ExpressionPtr>& key,
+                                         PlanAnalyzer& analyzer) {
+  const auto* join = node->GetIf<Join>();
+  std::vector<size_t> inputs;
+  for (size_t input = 0; input < node->inputs.size(); ++input) {
+    const bool is_usable = analyzer.GetPlacement(node->inputs[input]).placement == Placement::kLocal &&
+                           !MapKeyToInput(node, input, key).empty();
+    if (join == nullptr) {
+      if (!is_usable) return {};
+      inputs.push_back(input);
+    } else if (is_usable && !IsNullSupplying(join->type, input)) {
+      const PlanPtr& other = node->inputs[1 - input];
+      const ColumnSet other_key =
+          GetPlainColumns(GetEquiJoinKeys(join->condition, other, node->inputs[input]).left);
+      if (join->type > JoinType::kFull ? input == 0 : analyzer.IsUniquePerOwner(other, other_key))
+        return {input};
+    }
+  }
+  return inputs;
+}
+
 PlanPtr ProjectKey(const SizeStatistic& statistic) {
   ColumnId next_id = GetUnusedColumnId(statistic.relation);
   std::vector<PlanColumn> columns;

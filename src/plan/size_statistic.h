@@ -29,6 +29,14 @@ struct PublishedStatistic {
 };
 std::vector<PublishedStatistic> ListPublishedStatistics(const PlanPtr& relation, PlanAnalyzer& analyzer);
 
+// The expressions of `key` that input `input` of `node` determines, over that input's columns.
+std::vector<ExpressionPtr> MapKeyToInput(const PlanPtr& node, size_t input,
+                                         const std::vector<ExpressionPtr>& key);
+// Local inputs of the local `node` that together have at least its rows for each value of `key`. Empty if
+// there are none.
+std::vector<size_t> ListUnrepeatedInputs(const PlanPtr& node, const std::vector<ExpressionPtr>& key,
+                                         PlanAnalyzer& analyzer);
+
 // The rows of `statistic.relation`, with one column per expression of `statistic.key`.
 PlanPtr ProjectKey(const SizeStatistic& statistic);
 

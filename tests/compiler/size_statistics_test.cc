@@ -95,6 +95,43 @@ TEST_F(SizeStatisticsTest, NoKeyCountsTheRowsOfAChosenCustomer) {
   EXPECT_THAT(describe_key("counterparty_id = 'ACME'"), Not(Contains(HasSubstr("ACME"))));
 }
 
+TEST_F(SizeStatisticsTest, NoStatisticTestsAStringWithManyValues) {
+  for (auto& [owner, manifest] : catalog_.manifests.at("trades")) manifest.columns[4].has_few_values = false;
+  const std::string sql = "SELECT median(notional_amount) FROM trades WHERE ";
+  for (const char* condition : {"product_type LIKE 'Name 777'", "trim(product_type) = 'Name 777'",
+                                "contains(product_type, '777')", "product_type BETWEEN 'N7' AND 'N8'"})
+    EXPECT_THAT(DescribeStatistics(sql + condition), Not(Contains(HasSubstr("where")))) << condition;
+  EXPECT_THAT(DescribeStatistics(sql + "product_type LIKE 'FX%'"), Contains(HasSubstr("where")));
+}
+
+TEST_F(SizeStatisticsTest, NoStatisticCountsOneRowManyTimes) {
+  const auto describe_join = [&](const std::string& other) {
+    return DescribeStatistics("SELECT median(l.outstanding_amount + x) FROM loans l, " + other +
+                              " AND l.days_past_due = 777");
+  };
+  for (const char* other :
+       {"range(100000) r(x) WHERE true", "range(0, 100000, 10) r(x) WHERE x < outstanding_amount",
+        "(SELECT a.range * b.range AS x FROM range(60) a, range(60) b) WHERE true",
+        "(SELECT bank_id, trade_id AS x FROM trades) t WHERE t.bank_id = l.bank_id"})
+    EXPECT_THAT(describe_join(other), Not(Contains(HasSubstr("Join")))) << other;
+  EXPECT_THAT(describe_join("range(12) r(x) WHERE true"), Contains(HasSubstr("Join")));
+}
+
+TEST_F(SizeStatisticsTest, AManyToManyJoinKeepsABoundAfterItsPublicTableChanges) {
+  for (const std::string condition : {"true", "outstanding_amount * eur_rate > 100"}) {
+    const std::string sql =
+        "WITH e AS (SELECT counterparty_id, outstanding_amount * eur_rate AS v FROM loans JOIN fx_rates "
+        "USING "
+        "(currency) WHERE " +
+        condition +
+        ") SELECT count(*) FROM e x JOIN e y USING (counterparty_id) "
+        "WHERE x.v + y.v > 9 AND x.v > y.v * 2";
+    Catalog catalog = PublishFloors(sql);
+    catalog.public_rows.at("fx_rates").front().back() = BigInt(123);
+    EXPECT_EQ(CompileQuery(catalog, sql).refusal, std::nullopt) << condition;
+  }
+}
+
 TEST_F(SizeStatisticsTest, SignatureIgnoresJoinOrderAndFilterPosition) {
   const std::string id =
       GetRelationId("SELECT 1 FROM loans l JOIN fx_rates f ON l.currency = f.currency WHERE eur_rate > 1");

@@ -1,6 +1,7 @@
 #include "compiler/import/contributor_column.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/error.h"
 #include "plan/expression_traits.h"
@@ -24,7 +25,8 @@ ContributorPlan ExtendScan(const PlanPtr& plan, size_t column_index, const PlanC
 ContributorPlan ExtendDefinitions(const PlanPtr& plan, const ContributorPlan& input,
                                   const PlanColumn& added) {
   PlanNode node = *plan;
-  ContributorPlan result{.column = added};
+  ContributorPlan result{
+      .column = added, .has_union = input.has_union, .has_unmatched_rows = input.has_unmatched_rows};
   for (const auto& [column, expression] : GetDefinitions(plan)) {
     if (!IsColumn(expression) || !input.aliases.contains(expression->column)) continue;
     result.aliases.insert(column);
@@ -32,7 +34,8 @@ ContributorPlan ExtendDefinitions(const PlanPtr& plan, const ContributorPlan& in
   }
   auto* aggregate = std::get_if<Aggregate>(&node.op);
   if (aggregate != nullptr && result.aliases.empty())
-    throw UserError("an inner aggregate that is not grouped by it");
+    throw UserError("an inner aggregate that is not grouped by it; group it by that column");
+  if (aggregate != nullptr) result.has_unmatched_rows = input.CanGroupsShowAbsence(aggregate->groups);
   if (result.aliases.insert(result.column.id).second) {
     node.columns.push_back(added);
     if (aggregate != nullptr) {
@@ -45,16 +48,27 @@ ContributorPlan ExtendDefinitions(const PlanPtr& plan, const ContributorPlan& in
   return result;
 }
 
+// Whether a recipient or the query's author can choose all rows of `plan`.
+bool HasChosenRows(const PlanPtr& plan, const Federation& federation) {
+  return std::ranges::all_of(std::views::keys(ListScannedColumns(plan)), [&](const std::string& name) {
+    const TableDefinition& table = federation.tables.at(name);
+    return table.is_public ||
+           (table.owners.size() == 1 && std::ranges::count(federation.recipients, table.owners.front()) > 0);
+  });
+}
+
 // The other inputs supply NULL, so that they cannot add contributors.
 ContributorPlan ExtendUnion(const PlanPtr& plan, size_t input_index, const ContributorPlan& input,
-                            const PlanColumn& added, ColumnId& next_id) {
+                            const PlanColumn& added, const Federation& federation, ColumnId& next_id) {
   PlanNode node = *plan;
+  bool has_unmatched_rows = input.has_unmatched_rows;
   ColumnSet aliases = {added.id};
   for (size_t column = 0; column < node.columns.size(); ++column) {
     if (input.aliases.contains(node.inputs[input_index]->columns[column].id))
       aliases.insert(node.columns[column].id);
   }
   for (size_t index = 0; index < node.inputs.size(); ++index) {
+    has_unmatched_rows |= index != input_index && HasChosenRows(node.inputs[index], federation);
     std::vector<PlanColumn> columns = node.inputs[index]->columns;
     columns.push_back({next_id++, added.type});
     const ExpressionPtr value =
@@ -63,42 +77,52 @@ ContributorPlan ExtendUnion(const PlanPtr& plan, size_t input_index, const Contr
                                         {{columns.back().id, value}});
   }
   node.columns.push_back(added);
-  return {MakeNode(node.op, node.inputs, node.columns), added, aliases};
+  return {MakeNode(node.op, node.inputs, node.columns), added, aliases, /*has_union=*/true,
+          has_unmatched_rows};
 }
 
-void ExtendJoin(const PlanPtr& plan, const Join& join, size_t input_index, ColumnSet& aliases) {
+void ExtendJoin(const PlanPtr& plan, const Join& join, size_t input_index, ContributorPlan& rows) {
   if (join.type > JoinType::kFull) {
-    if (input_index == 1) throw UserError("an EXISTS or IN subquery");
+    if (input_index == 1)
+      throw UserError("an EXISTS or IN subquery; join with a subquery that is grouped by that column");
     return;
   }
+  rows.has_unmatched_rows |= IsNullSupplying(join.type, input_index);
   if (IsNullSupplying(join.type, 1 - input_index)) return;
   const EquiJoinKeys keys =
       GetEquiJoinKeys(join.condition, plan->inputs[input_index], plan->inputs[1 - input_index]);
   for (size_t key = 0; key < keys.left.size(); ++key) {
-    if (IsColumn(keys.left[key]) && IsColumn(keys.right[key]) && aliases.contains(keys.left[key]->column))
-      aliases.insert(keys.right[key]->column);
+    if (IsColumn(keys.left[key]) && IsColumn(keys.right[key]) &&
+        rows.aliases.contains(keys.left[key]->column))
+      rows.aliases.insert(keys.right[key]->column);
   }
 }
 
 }  // namespace
 
+bool ContributorPlan::CanGroupsShowAbsence(const std::vector<ExpressionPtr>& groups) const {
+  const auto reads_alias = [&](const ExpressionPtr& group) { return Intersects(GetColumns(group), aliases); };
+  return has_unmatched_rows || (has_union && std::ranges::any_of(groups, reads_alias));
+}
+
 ContributorPlan AddContributorColumn(const PlanPtr& tree, const PlanPtr& scan, size_t column_index,
-                                     const SqlType& type, ColumnId& next_id) {
-  const PlanColumn added{next_id++, type};
+                                     const Federation& federation, ColumnId& next_id) {
+  const TableDefinition& table = federation.tables.at(std::get<Scan>(scan->op).table);
+  const PlanColumn added{next_id++, table.columns[column_index].type};
   if (tree == scan) return ExtendScan(tree, column_index, added);
   std::vector<PlanPtr> inputs = tree->inputs;
   const auto contains_scan = [&](const PlanPtr& input) {
     return std::ranges::count(ListNodes(input), scan) > 0;
   };
   const size_t index = std::ranges::find_if(inputs, contains_scan) - inputs.begin();
-  ContributorPlan result = AddContributorColumn(inputs.at(index), scan, column_index, type, next_id);
+  ContributorPlan result = AddContributorColumn(inputs.at(index), scan, column_index, federation, next_id);
   if (tree->GetIf<Project>() != nullptr || tree->GetIf<Aggregate>() != nullptr)
     return ExtendDefinitions(tree, result, added);
-  if (tree->GetIf<Union>() != nullptr) return ExtendUnion(tree, index, result, added, next_id);
+  if (tree->GetIf<Union>() != nullptr) return ExtendUnion(tree, index, result, added, federation, next_id);
   const auto* sort = tree->GetIf<Sort>();
   if (tree->GetIf<Window>() != nullptr || (sort != nullptr && (sort->limit || sort->offset > 0)))
-    throw UserError("a window or a LIMIT below the last aggregate");
-  if (const auto* join = tree->GetIf<Join>()) ExtendJoin(tree, *join, index, result.aliases);
+    throw UserError("a window or a LIMIT below the last aggregate; apply it to the aggregate's rows");
+  if (const auto* join = tree->GetIf<Join>()) ExtendJoin(tree, *join, index, result);
   inputs[index] = result.plan;
   result.plan = ReplaceInputs(tree, std::move(inputs));
   return result;

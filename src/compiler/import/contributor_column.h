@@ -1,6 +1,7 @@
 // Carries a column of one scan up through a plan, so that each row names its contributor.
 #pragma once
 
+#include "catalog/federation.h"
 #include "plan/plan.h"
 
 namespace tercet {
@@ -9,12 +10,17 @@ struct ContributorPlan {
   PlanPtr plan;       // with all columns of the original
   PlanColumn column;  // NULL in a row that does not come from the scan
   ColumnSet aliases;  // the columns that equal `column` where that is not NULL
+  bool has_union = false;
+  // Whether a row without a contributor can stand for the absence of the scan's rows, as under NOT EXISTS.
+  bool has_unmatched_rows = false;
+
+  // Whether the rows without a contributor can do so once they are grouped by `groups`.
+  bool CanGroupsShowAbsence(const std::vector<ExpressionPtr>& groups) const;
 };
 
-// `tree` defines each column once, and contains `scan`. `column_index` and `type` describe a column of its
-// table. Throws UserError, naming the operator, if a row of `tree` can depend on several values of that
-// column.
+// `tree` defines each column once, and contains `scan`. `column_index` is a column of its table. Throws
+// UserError, naming the operator, if a row of `tree` can depend on several values of that column.
 ContributorPlan AddContributorColumn(const PlanPtr& tree, const PlanPtr& scan, size_t column_index,
-                                     const SqlType& type, ColumnId& next_id);
+                                     const Federation& federation, ColumnId& next_id);
 
 }  // namespace tercet

@@ -7,6 +7,7 @@
 
 #include "common/error.h"
 #include "compiler/import/contributor_column.h"
+#include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
 
@@ -63,99 +64,160 @@ class AggregateBuilder {
   std::vector<PlanColumn> columns_;
 };
 
+std::vector<PlanPtr> ListRuledScans(const PlanPtr& plan, const Federation& federation) {
+  std::vector<PlanPtr> scans = ListNodes(plan);
+  std::erase_if(scans, [&](const PlanPtr& node) {
+    const auto* scan = node->GetIf<Scan>();
+    // The placeholders of an unfinished import are scans of no table.
+    return scan == nullptr || !federation.tables.contains(scan->table) ||
+           federation.tables.at(scan->table).disclosure_rules.empty();
+  });
+  return scans;
+}
+
+[[noreturn]] void RefuseUnderRule(const TableDefinition& table, const DisclosureRule& rule,
+                                  std::string_view cause) {
+  throw UserError(fmt::format("the disclosure rule on {}.{} cannot cover {}; see docs/disclosure_rules.md",
+                              table.name, table.columns[rule.column].name, cause));
+}
+
 class RuleRewriter {
  public:
   explicit RuleRewriter(const Federation& federation) : federation_(federation) {}
 
   PlanPtr RewriteQuery(const PlanPtr& plan) {
-    return ListRuledScans(plan).empty() ? plan : RewriteNode(CopyWithFreshIds(plan, next_id_));
+    return ListRuledScans(plan, federation_).empty() ? plan : RewriteNode(CopyWithFreshIds(plan, next_id_));
   }
 
  private:
+  // One rule, for one occurrence of its table.
+  struct RuleUse {
+    const TableDefinition* table = nullptr;
+    DisclosureRule rule;
+    ContributorPlan rows;
+  };
+
   const TableDefinition& GetTable(const PlanPtr& scan) const {
     return federation_.tables.at(std::get<Scan>(scan->op).table);
-  }
-
-  std::vector<PlanPtr> ListRuledScans(const PlanPtr& plan) const {
-    std::vector<PlanPtr> scans = ListNodes(plan);
-    std::erase_if(scans, [&](const PlanPtr& node) {
-      return node->GetIf<Scan>() == nullptr || GetTable(node).disclosure_rules.empty();
-    });
-    return scans;
   }
 
   PlanPtr RewriteNode(const PlanPtr& plan) {
     if (plan->GetIf<Scan>() != nullptr && !GetTable(plan).disclosure_rules.empty())
       throw UserError(fmt::format("table {} has disclosure rules, so only its aggregates can be released",
                                   GetTable(plan).name));
-    if (plan->GetIf<Aggregate>() == nullptr)
-      return MapInputs(plan, [&](const PlanPtr& input) { return RewriteNode(input); });
-    PlanPtr result = plan;
-    for (const PlanPtr& scan : ListRuledScans(plan)) {
-      const TableDefinition& table = GetTable(scan);
+    if (const auto* aggregate = plan->GetIf<Aggregate>()) return RewriteAggregate(plan, *aggregate);
+    const PlanPtr node = MapInputs(plan, [&](const PlanPtr& input) { return RewriteNode(input); });
+    const Operator op =
+        MapExpressions(node->op, [&](const ExpressionPtr& old) { return KeepNullCounts(old); });
+    if (node->GetIf<Project>() != nullptr) {
+      for (const auto& [column, expression] : GetDefinitions(node)) {
+        if (IsColumn(expression) && counts_.contains(expression->column)) counts_.insert(column);
+      }
+    }
+    return RebuildNode(node, op, node->inputs);
+  }
+
+  // DuckDB gives a correlated count without a group the value 0, which is wrong if the group was removed.
+  ExpressionPtr KeepNullCounts(const ExpressionPtr& expression) const {
+    const std::vector<ExpressionPtr>& arguments = expression->arguments;
+    if (expression->kind == ExpressionKind::kCase && arguments.size() == 3 && IsColumn(arguments[2]) &&
+        counts_.contains(arguments[2]->column) && IsConstant(arguments[1], 0) &&
+        AreEqual(arguments[0], MakePredicate(Function::kIsNull, {arguments[2]})))
+      return arguments[2];
+    return MapArguments(expression, [&](const ExpressionPtr& argument) { return KeepNullCounts(argument); });
+  }
+
+  PlanPtr RewriteAggregate(const PlanPtr& plan, const Aggregate& aggregate) {
+    PlanPtr input = plan->inputs[0];
+    std::vector<RuleUse> uses;
+    const size_t scan_count = ListRuledScans(input, federation_).size();
+    if (scan_count == 0) return plan;
+    for (size_t index = 0; index < scan_count; ++index) {
+      const TableDefinition& table = GetTable(ListRuledScans(input, federation_)[index]);
       for (const DisclosureRule& rule : table.disclosure_rules) {
         try {
-          result = RemoveGroups(result, CopyWithFreshIds(FindViolations(plan, scan, rule), next_id_),
-                                plan->GetIf<Aggregate>()->groups.size());
+          const PlanPtr scan = ListRuledScans(input, federation_)[index];
+          uses.push_back(
+              {&table, rule, AddContributorColumn(input, scan, rule.column, federation_, next_id_)});
+          input = uses.back().rows.plan;
         } catch (const UserError& error) {
-          throw UserError(
-              fmt::format("the disclosure rule on {}.{} cannot cover {}; see docs/disclosure_rules.md",
-                          table.name, table.columns[rule.column].name, error.what()));
+          RefuseUnderRule(table, rule, error.what());
         }
       }
+    }
+    for (const auto& [call, column] : ListCalls(plan)) {
+      if (IsCount(call)) counts_.insert(column.id);
+    }
+    PlanPtr result = ReplaceInputs(plan, {input});
+    for (const RuleUse& use : uses) {
+      result = KeepGroups(result, CopyWithFreshIds(FindPassingGroups(aggregate, input, use), next_id_),
+                          aggregate.groups.size());
     }
     return result;
   }
 
   // The first `group_count` columns of both plans are the groups.
-  static PlanPtr RemoveGroups(const PlanPtr& rows, const PlanPtr& violations, size_t group_count) {
+  static PlanPtr KeepGroups(const PlanPtr& rows, const PlanPtr& passed, size_t group_count) {
     std::vector<ExpressionPtr> equalities(group_count);
     for (size_t index = 0; index < group_count; ++index)
-      equalities[index] =
-          MakePredicate(Function::kIsNotDistinctFrom,
-                        {MakeColumn(rows->columns[index]), MakeColumn(violations->columns[index])});
-    return MakeJoin(JoinType::kAnti, rows, violations, MakeConjunction(std::move(equalities)));
+      equalities[index] = MakePredicate(Function::kIsNotDistinctFrom, {MakeColumn(rows->columns[index]),
+                                                                       MakeColumn(passed->columns[index])});
+    return MakeJoin(JoinType::kSemi, rows, passed, MakeConjunction(std::move(equalities)));
   }
 
-  PlanPtr FindViolations(const PlanPtr& plan, const PlanPtr& scan, const DisclosureRule& rule) {
-    const auto& aggregate = std::get<Aggregate>(plan->op);
-    const ContributorPlan rows = AddContributorColumn(plan->inputs[0], scan, rule.column,
-                                                      GetTable(scan).columns[rule.column].type, next_id_);
+  PlanPtr FindPassingGroups(const Aggregate& aggregate, const PlanPtr& input, const RuleUse& use) {
+    const DisclosureRule& rule = use.rule;
     std::vector<ExpressionPtr> groups = aggregate.groups;
-    groups.push_back(MakeColumn(rows.column));
+    groups.push_back(MakeColumn(use.rows.column));
     AggregateBuilder contributors(groups, next_id_);
     AggregateBuilder totals(contributors.ListFirstOutputs(aggregate.groups.size()), next_id_);
+    const ExpressionPtr has_contributor =
+        MakePredicate(Function::kIsNotNull, {contributors.ListFirstOutputs(groups.size()).back()});
+    const bool shows_absence = use.rows.CanGroupsShowAbsence(aggregate.groups);
+    const auto count_contributors = [&](const ExpressionPtr& condition) {
+      return totals.AddCall({.function = Function::kCountStar, .filter = condition}, kBigintType);
+    };
+    // The rows that satisfy `condition` have enough contributors, or do not depend on the table.
+    const auto test_count = [&](const ExpressionPtr& condition, bool requires_contributors) {
+      const ExpressionPtr count = count_contributors(MakeConjunction({condition, has_contributor}));
+      const ExpressionPtr is_enough = CompareCount(Function::kGreaterEqual, count, rule.min_count);
+      if (requires_contributors) return is_enough;
+      const ExpressionPtr relevant_count = shows_absence ? count_contributors(condition) : count;
+      return MakePredicate(Function::kOr, {is_enough, CompareCount(Function::kEqual, relevant_count, 0)});
+    };
 
-    std::vector<ExpressionPtr> violations = {
-        CompareCount(Function::kLess, totals.AddCall({Function::kCountStar}, kBigintType), rule.min_count)};
+    const bool passes_empty_groups = use.rows.has_union && !shows_absence && !aggregate.groups.empty();
+    std::vector<ExpressionPtr> tests = {test_count(MakeBoolean(true), !passes_empty_groups)};
     std::vector<ExpressionPtr> conditions = {MakeBoolean(true)};
     for (const AggregateCall& call : aggregate.calls) {
       if (call.function == Function::kList || call.function == Function::kStringAgg)
-        throw UserError("the aggregate " + GetFunctionName(call.function));
-      if (rule.min_count > 1) FindOrAppend(conditions, MakeContributionCondition(call));
+        RefuseUnderRule(*use.table, rule, "the aggregate " + GetFunctionName(call.function) + "; remove it");
+      if (rule.min_count > 1 || shows_absence) FindOrAppend(conditions, MakeContributionCondition(call));
       if (rule.max_percent < 100 && !IsCount(call))
-        violations.push_back(TestDominance(call, rule.max_percent, contributors, totals));
+        tests.push_back(TestDominance(call, use, has_contributor, contributors, totals));
     }
     for (const ExpressionPtr& condition : std::span(conditions).subspan(1)) {
       const ExpressionPtr row_count =
           contributors.AddCall({.function = Function::kCountStar, .filter = condition}, kBigintType);
-      const ExpressionPtr count = totals.AddCall(
-          {.function = Function::kCountStar, .filter = CompareCount(Function::kGreater, row_count, 0)},
-          kBigintType);
-      violations.push_back(MakeConjunction({CompareCount(Function::kGreater, count, 0),
-                                            CompareCount(Function::kLess, count, rule.min_count)}));
+      tests.push_back(
+          test_count(CompareCount(Function::kGreater, row_count, 0), /*requires_contributors=*/false));
     }
-    const PlanPtr input = MakeFilter(rows.plan, MakePredicate(Function::kIsNotNull, {groups.back()}));
-    return MakeFilter(totals.BuildNode(contributors.BuildNode(input)),
-                      violations.size() == 1 ? violations[0] : MakePredicate(Function::kOr, violations));
+    // Without the rows that no test counts, an outer join can become an inner one.
+    conditions.front() = MakePredicate(Function::kIsNotNull, {groups.back()});
+    const bool filters_rows = shows_absence && std::ranges::none_of(conditions, CanFail);
+    const PlanPtr rows =
+        filters_rows ? MakeFilter(input, SimplifyOperation(MakePredicate(Function::kOr, conditions))) : input;
+    return MakeFilter(totals.BuildNode(contributors.BuildNode(rows)), MakeConjunction(std::move(tests)));
   }
 
-  // Whether one contributor's sum exceeds `max_percent` of all contributors', by magnitude.
-  static ExpressionPtr TestDominance(const AggregateCall& call, uint64_t max_percent,
-                                     AggregateBuilder& contributors, AggregateBuilder& totals) {
+  // Whether no contributor's sum exceeds `max_percent` of all contributors', by magnitude.
+  static ExpressionPtr TestDominance(const AggregateCall& call, const RuleUse& use,
+                                     const ExpressionPtr& has_contributor, AggregateBuilder& contributors,
+                                     AggregateBuilder& totals) {
     if ((call.function != Function::kSum && call.function != Function::kAvg) || call.is_distinct ||
         !IsNumberType(call.arguments[0]->type))
-      throw UserError(fmt::format("the aggregate {}, of which a contributor has no share",
+      RefuseUnderRule(*use.table, use.rule,
+                      fmt::format("the aggregate {}, of which a contributor has no share; remove it",
                                   GetFunctionName(call.function)));
     const SqlType type = GetSumType(call.arguments[0]->type);
     const ExpressionPtr sum = contributors.AddCall(
@@ -166,21 +228,34 @@ class RuleRewriter {
           type.kind == TypeKind::kDouble
               ? MakeConstant(static_cast<double>(factor), type)
               : MakeConstant(BigInt(factor), type.kind == TypeKind::kDecimal ? MakeDecimalType(38, 0) : type);
-      return MakeFunction(Function::kMultiply, {totals.AddCall({function, {magnitude}}, type), constant},
-                          type);
+      const ExpressionPtr total =
+          totals.AddCall({.function = function, .arguments = {magnitude}, .filter = has_contributor}, type);
+      return MakeFunction(Function::kMultiply, {total, constant}, type);
     };
-    return MakePredicate(Function::kGreater,
-                         {scale(Function::kMax, 100), scale(Function::kSum, max_percent)});
+    const ExpressionPtr is_shared = MakePredicate(
+        Function::kLessEqual, {scale(Function::kMax, 100), scale(Function::kSum, use.rule.max_percent)});
+    // NULL if no contributor has a value.
+    return MakePredicate(Function::kCoalesce, {is_shared, MakeBoolean(true)});
   }
 
   const Federation& federation_;
   ColumnId next_id_ = 0;
+  ColumnSet counts_;  // of the aggregates that lose groups
 };
 
 }  // namespace
 
 PlanPtr ApplyDisclosureRules(const PlanPtr& plan, const Federation& federation) {
   return RuleRewriter(federation).RewriteQuery(plan);
+}
+
+void CheckGroupingSets(const PlanPtr& input, const Federation& federation) {
+  const std::vector<PlanPtr> scans = ListRuledScans(input, federation);
+  if (scans.empty()) return;
+  const TableDefinition& table = federation.tables.at(std::get<Scan>(scans.front()->op).table);
+  RefuseUnderRule(
+      table, table.disclosure_rules.front(),
+      "ROLLUP, CUBE or GROUPING SETS, whose totals give the removed groups; run each level as a query");
 }
 
 }  // namespace tercet

@@ -5,6 +5,7 @@
 
 #include "compiler/import/aggregate_importer.h"
 #include "compiler/import/call_importer.h"
+#include "compiler/import/disclosure_rules.h"
 #include "compiler/import/grouping_sets.h"
 #include "compiler/import/ordering.h"
 #include "compiler/import/recursive_cte.h"
@@ -267,6 +268,7 @@ Relation OperatorImporter::ImportAggregate(const Json& json) {
     std::vector<size_t>& set = grouping.sets.emplace_back(grouping.groups.size());
     std::iota(set.begin(), set.end(), 0);
   }
+  if (grouping.sets.size() > 1) CheckGroupingSets(rows, federation_);
   return FinishAggregates(ExpandGroupingSets(builder_, rows, grouping), grouping.groups.size(), aggregates);
 }
 

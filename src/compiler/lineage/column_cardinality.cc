@@ -6,14 +6,16 @@
 namespace tercet {
 namespace {
 
-bool HasFewPublicValues(const Catalog& catalog, const ColumnReference& column) {
+// std::nullopt if the table has no snapshot, or is private.
+std::optional<uint64_t> CountPublicValues(const Catalog& catalog, const ColumnReference& column) {
+  if (const auto statistics = catalog.public_statistics.find(column.table);
+      statistics != catalog.public_statistics.end())
+    return statistics->second.columns.at(column.column).distinct_count;
   const auto rows = catalog.public_rows.find(column.table);
-  if (rows == catalog.public_rows.end()) return false;
+  if (rows == catalog.public_rows.end()) return std::nullopt;
   std::set<SqlValue> values;
-  return std::ranges::all_of(rows->second, [&](const SqlRow& row) {
-    values.insert(row[column.column]);
-    return values.size() <= kFewValuesBound;
-  });
+  for (const SqlRow& row : rows->second) values.insert(row[column.column]);
+  return values.size();
 }
 
 }  // namespace
@@ -26,7 +28,7 @@ bool HasFewValues(const Catalog& catalog, const ColumnReference& column, const s
   if (IsOwnerColumn(table, column.column)) return true;
   if (IsExactType(definition.type) && IsSmallRange(definition.range.value_or(GetTypeRange(definition.type))))
     return true;
-  if (table.is_public) return HasFewPublicValues(catalog, column);
+  if (table.is_public) return CountPublicValues(catalog, column).value_or(UINT64_MAX) <= kFewValuesBound;
   const auto has_few_values = [&](const auto& part) {
     const auto& [owner, manifest] = part;
     return (owner == ignored_owner && table.owners.size() > 1) || manifest.row_bound <= kFewValuesBound ||
@@ -49,6 +51,12 @@ bool IsNearlyUniqueKey(const Catalog& catalog, const std::string& table, size_t 
            return owner != ignored_owner && key_bound > kFewValuesBound &&
                   key_bound > manifest.row_bound / 4 * 3;
          });
+}
+
+bool IsCoarsePublicColumn(const Catalog& catalog, const ColumnReference& column) {
+  constexpr uint64_t kMinRowsPerValue = 4;
+  const std::optional<uint64_t> value_count = CountPublicValues(catalog, column);
+  return value_count && *value_count * kMinRowsPerValue <= catalog.CountPublicRows(column.table);
 }
 
 bool IsOwnerColumn(const TableDefinition& table, size_t column) {

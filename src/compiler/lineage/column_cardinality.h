@@ -20,6 +20,9 @@ bool HasFewValues(const Catalog& catalog, const ColumnReference& column,
 bool IsNearlyUniqueKey(const Catalog& catalog, const std::string& table, size_t key_index,
                        const std::string& ignored_owner);
 
+// Whether `column` is public, and has several rows per value on average, as a month has days.
+bool IsCoarsePublicColumn(const Catalog& catalog, const ColumnReference& column);
+
 bool IsOwnerColumn(const TableDefinition& table, size_t column);
 bool IsInAnyKey(const std::vector<std::vector<size_t>>& keys, size_t column);
 // Whether `column` is part of a declared or unique key of a private table, and is neither a time nor the

@@ -11,8 +11,7 @@ namespace {
 
 bool CanBeIdentifier(const SqlType& type) {
   constexpr size_t kMaxCounterBits = 32;
-  return type.kind == TypeKind::kVarchar ||
-         (type.kind == TypeKind::kInteger && GetTypeRange(type).GetBitWidth() > kMaxCounterBits);
+  return type.kind == TypeKind::kInteger && GetTypeRange(type).GetBitWidth() > kMaxCounterBits;
 }
 
 bool HasOneRowPerEntity(const TableDefinition& table) {
@@ -33,8 +32,10 @@ bool CanSelectEntity(const SizeStatistic& statistic, const Catalog& catalog) {
     const TableDefinition& table = federation.tables.at(column.table);
     if (table.is_public || !has_many_values(column)) return false;
     if (IsIdentifierColumn(federation, column)) return true;
+    const SqlType& type = table.columns[column.column].type;
+    if (type.kind == TypeKind::kVarchar) return true;
     return selectivity == Selectivity::kFewValues &&
-           (CanBeIdentifier(table.columns[column.column].type) || (has_join && HasOneRowPerEntity(table)));
+           (CanBeIdentifier(type) || (has_join && HasOneRowPerEntity(table)));
   });
 }
 

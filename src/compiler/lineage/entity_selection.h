@@ -8,9 +8,10 @@
 namespace tercet {
 
 // Whether a condition or a key expression of `statistic` selects by
-//   - any test of a many-valued identifier, other than a join with a private table, a NULL test, a short
+//   - any test of a many-valued identifier or string, other than a join with a private table, a NULL test, a
+//   short
 //     prefix or a small remainder;
-//   - a few values of a many-valued string or BIGINT column, which may be an undeclared identifier; or
+//   - a few values of a many-valued BIGINT column, which may be an undeclared identifier; or
 //   - a few values of any many-valued column of a table with one row per entity, if the relation has a join.
 bool CanSelectEntity(const SizeStatistic& statistic, const Catalog& catalog);
 

@@ -7,10 +7,12 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <set>
 #include <vector>
 
 #include "catalog/federation.h"
+#include "compiler/lineage/factors.h"
 #include "compiler/lineage/value_selection.h"
 #include "plan/plan.h"
 
@@ -47,6 +49,17 @@ struct LineageOptions {
   // A public bound on the number of values of `expression` on the rows of `input`.
   std::function<uint64_t(const PlanPtr& input, const ExpressionPtr& expression)> count_results =
       [](const PlanPtr&, const ExpressionPtr&) { return UINT64_MAX; };
+  // The bounds of a column whose values are public, or the recipient's choice.
+  std::function<std::optional<lineage::Factor>(const ColumnReference&)> bound_chosen_values =
+      [](const ColumnReference&) { return std::nullopt; };
+  // Whether a public column has several rows per value.
+  ColumnPredicate is_coarse_label = [](const ColumnReference&) { return false; };
+  // Whether a group per result of an aggregate counts as that aggregate's group, unless count_results is
+  // small.
+  bool expands_summaries = false;
+  // AdmitsLargeCount.
+  std::function<bool(const ExpressionPtr& condition, const PlanColumn& count)> admits_large_count =
+      [](const ExpressionPtr&, const PlanColumn&) { return true; };
 };
 
 struct OutputLineage {

@@ -215,19 +215,21 @@ Resolution Resolution::ApplyCast(const ExpressionPtr& cast) const {
 }
 
 std::optional<Resolution> Resolution::ApplyArithmetic(const ExpressionPtr& call, size_t argument_index,
-                                                      FactorKind factor) const {
+                                                      Scaling scaling) const {
   const std::vector<ExpressionPtr>& arguments = call->arguments;
   const std::optional<double> operand =
       arguments.size() == 2 ? FindLiteralNumber(arguments[1 - argument_index]) : std::nullopt;
   Resolution ratio = *this;
   if (min_bucket_width_ != kInfinity) ratio.min_bucket_width_ = kRatioBucketWidth;
-  if (IsCallOf(call, {Function::kMultiply}))
-    return Scale(operand.value_or(factor <= FactorKind::kMeasure ? 1 : kInfinity));
+  if (IsCallOf(call, {Function::kMultiply})) return Scale(scaling.factor);
+  if (IsCallOf(call, {Function::kLog}) && arguments.size() == 2) {
+    // A base near 1 multiplies the natural logarithm.
+    if (argument_index == 0 || !operand || *operand <= 0) return Scale(kInfinity);
+    return ratio.Scale(std::max(1.0, 1 / std::abs(std::log(*operand))));
+  }
   if (IsCallOf(call, {Function::kLn, Function::kLog, Function::kLog2, Function::kLog10})) return ratio;
   if (IsCallOf(call, {Function::kDivide, Function::kIntegerDivide})) {
-    Resolution quotient = factor == FactorKind::kRate ? *this : ratio;
-    if (factor == FactorKind::kUnknown) quotient = Scale(kInfinity);
-    if (operand) quotient = Scale(argument_index == 0 && *operand != 0 ? 1 / *operand : kInfinity);
+    const Resolution quotient = (scaling.is_ratio ? ratio : *this).Scale(scaling.factor);
     return call->type.kind == TypeKind::kInteger ? quotient.Bucket(call, 1) : quotient;
   }
   if (IsCallOf(call,
@@ -270,26 +272,27 @@ std::optional<Resolution> Resolution::ApplyDateFunction(const ExpressionPtr& cal
              : TakeResidue(call, part->value_count);
 }
 
-Resolution Resolution::ApplyCall(const ExpressionPtr& call, size_t argument_index, FactorKind factor,
+Resolution Resolution::ApplyCall(const ExpressionPtr& call, size_t argument_index, Scaling scaling,
                                  ComparedOperand operand) const {
   if (!min_bucket_width_) return *this;
-  Resolution result = ApplyFunction(call, argument_index, factor);
+  Resolution result = ApplyFunction(call, argument_index, scaling);
   result.selection_ =
       selection_.ApplyCall(call, argument_index, operand, /*is_coarse=*/!result.min_bucket_width_);
   return result;
 }
 
 Resolution Resolution::ApplyFunction(const ExpressionPtr& call, size_t argument_index,
-                                     FactorKind factor) const {
+                                     Scaling scaling) const {
   const std::vector<ExpressionPtr>& arguments = call->arguments;
   if (call->type.kind == TypeKind::kBoolean ||
       IsCallOf(call, {Function::kSign, Function::kLength, Function::kStrlen, Function::kBitCount}))
     return Classify(call, 2);
   if (call->kind == ExpressionKind::kCast) return ApplyCast(call);
+  if (IsCallOf(call, {Function::kAdd, Function::kSubtract}))
+    return scaling.factor == 1 ? *this : Scale(scaling.factor);
   if (call->kind == ExpressionKind::kCase ||
-      IsCallOf(call,
-               {Function::kAdd, Function::kSubtract, Function::kAbs, Function::kCoalesce, Function::kGreatest,
-                Function::kLeast, Function::kTry, Function::kAge, Function::kLower, Function::kUpper}) ||
+      IsCallOf(call, {Function::kAbs, Function::kCoalesce, Function::kGreatest, Function::kLeast,
+                      Function::kTry, Function::kAge, Function::kLower, Function::kUpper}) ||
       (IsCallOf(call, {Function::kTrim}) && arguments.size() == 1)) {
     return *this;
   }
@@ -298,7 +301,7 @@ Resolution Resolution::ApplyFunction(const ExpressionPtr& call, size_t argument_
   if (IsCallOf(call, {Function::kSubstring, Function::kArraySlice}) && arguments.size() == 3 &&
       argument_index == 0)
     return TakeSubstring(call, FindLiteralNumber(arguments[1]) == 1, FindLiteralNumber(arguments[2]));
-  if (const auto result = ApplyArithmetic(call, argument_index, factor)) return *result;
+  if (const auto result = ApplyArithmetic(call, argument_index, scaling)) return *result;
   return ApplyDateFunction(call).value_or(Scale(kInfinity));
 }
 

@@ -12,12 +12,10 @@
 
 namespace tercet {
 
-// What a value is multiplied or divided by, if that is no literal.
-enum class FactorKind {
-  kRate,     // a public column or one with few values, which converts units
-  kMeasure,  // a private column with many values
-  kSummary,  // an aggregate
-  kUnknown,
+// What a multiplication or a division does to one of its operands.
+struct Scaling {
+  double factor = 1;      // at most
+  bool is_ratio = false;  // of two measures, which `factor` multiplies
 };
 
 // Distinct expressions, each with the number of its results.
@@ -47,28 +45,32 @@ class Resolution {
   // Of its comparisons, buckets and remainders alone.
   std::optional<Selectivity> GetSelectivity() const;
   bool IsIdentity() const { return selection_.IsIdentity(); }
+  bool IsEquatedWithConstant() const { return selection_.HasEquality(); }
+  // Whether the value is the column itself in every row.
+  bool IsWholeColumn() const { return IsExact() && IsIdentity() && selection_.IsUnconditional(); }
   // The buckets, remainders and comparisons that made the value coarse. The counts of buckets are estimates.
   const ResultCounts& GetClasses() const { return classes_; }
   // Becomes the resolution of this value and `other` together.
   void Merge(const Resolution& other);
   // The resolution of `call`, given that this is the one of its argument `argument_index`. An unknown
   // function keeps an exact value exact.
-  Resolution ApplyCall(const ExpressionPtr& call, size_t argument_index, FactorKind factor,
+  Resolution ApplyCall(const ExpressionPtr& call, size_t argument_index, Scaling scaling,
                        ComparedOperand operand) const;
   // The resolution of `call`, a function of this value with `result_count` results.
   Resolution Classify(const ExpressionPtr& call, double result_count) const;
+  // The resolution of this value times `factor`.
+  Resolution Scale(double factor) const;
 
  private:
   bool AreResiduesExact() const;
   Resolution Coarsen() const;
-  Resolution Scale(double factor) const;
   Resolution Bucket(const ExpressionPtr& call, double width) const;
   Resolution TakeResidue(const ExpressionPtr& call, double value_count) const;
   Resolution TakeSubstring(const ExpressionPtr& call, bool is_prefix, std::optional<double> length) const;
-  Resolution ApplyFunction(const ExpressionPtr& call, size_t argument_index, FactorKind factor) const;
+  Resolution ApplyFunction(const ExpressionPtr& call, size_t argument_index, Scaling scaling) const;
   Resolution ApplyCast(const ExpressionPtr& cast) const;
   std::optional<Resolution> ApplyArithmetic(const ExpressionPtr& call, size_t argument_index,
-                                            FactorKind factor) const;
+                                            Scaling scaling) const;
   std::optional<Resolution> ApplyDateFunction(const ExpressionPtr& call) const;
 
   // The narrowest bucket that hides individual values, in the value's own unit, which is days for times.

@@ -19,6 +19,20 @@ bool SourceGraph::IsPrivate(const Origin& origin) const {
   return origin.IsTableColumn() && !federation_.tables.at(origin.column.table).is_public;
 }
 
+bool SourceGraph::IsReleasable(const Origin& origin) const {
+  return origin.IsScanColumn() && (!IsPrivate(origin) || options_.is_releasable(origin.column.table));
+}
+
+bool SourceGraph::IsProtected(const Source& source) const {
+  return source.use == SourceUse::kRowValue && source.origin.IsTableColumn() &&
+         options_.is_protected(source.origin.column);
+}
+
+bool SourceGraph::IsTime(const Origin& origin) const {
+  return origin.IsTableColumn() &&
+         IsTemporal(federation_.tables.at(origin.column.table).columns[origin.column.column].type);
+}
+
 bool SourceGraph::HasManyValues(const Origin& origin) const {
   return origin.IsTableColumn() ? options_.has_many_values(origin.column) : !origin.has_few_rows;
 }
@@ -52,10 +66,7 @@ std::set<Source> SourceGraph::ListProtectedSources(const std::set<Source>& exact
     const std::set<Source>& matches = partially_equal_sources_.at(source.origin);
     sources.insert(matches.begin(), matches.end());
   }
-  std::erase_if(sources, [&](const Source& source) {
-    return source.use != SourceUse::kRowValue || !source.origin.IsTableColumn() ||
-           !options_.is_protected(source.origin.column);
-  });
+  std::erase_if(sources, [&](const Source& source) { return !IsProtected(source); });
   return sources;
 }
 
@@ -85,12 +96,17 @@ std::set<ColumnId> SourceGraph::ListScansWithUniqueKey(const std::set<Origin>& o
   return scans;
 }
 
-std::set<ColumnId> SourceGraph::ListScansKeyedByScan(ColumnId scan_id) const {
-  std::set<Source> joined;
+std::set<Source> SourceGraph::ListEquatedSources(const std::set<ColumnId>& scans) const {
+  std::set<Source> equated;
   for (const auto& [origin, equals] : equal_sources_) {
-    if (origin.scan_id == scan_id) joined.insert(equals.begin(), equals.end());
+    if (!scans.contains(origin.scan_id)) continue;
+    for (const Source& equal : AddEqualSources(equals, /*requires_many_values=*/true)) {
+      if (equal.origin.scan_id != origin.scan_id && scans.contains(equal.origin.scan_id) &&
+          HasManyValues(equal.origin))
+        equated.insert(equal);
+    }
   }
-  return ListScansWithUniqueKey(joined, /*requires_many_values=*/true);
+  return equated;
 }
 
 bool SourceGraph::CoversNearlyUniqueKey(const std::set<Source>& sources) const {

@@ -19,6 +19,11 @@ class SourceGraph {
   void RecordPartialEquality(const Origin& origin, const Source& source);
 
   bool IsPrivate(const Origin& origin) const;
+  // Whether `origin` is a column of constant rows, or of a table of which the recipient may see every row.
+  bool IsReleasable(const Origin& origin) const;
+  // Whether `source` is a row value of a protected column.
+  bool IsProtected(const Source& source) const;
+  bool IsTime(const Origin& origin) const;
   bool HasManyValues(const Origin& origin) const;
   // Whether `origin` has many values, and IsIdentifierColumn holds.
   bool IsIdentifier(const Origin& origin) const;
@@ -34,8 +39,8 @@ class SourceGraph {
   // The scans of which `sources` cover a unique key. A key is unique within one owner's part, but a key that
   // two owners happen to share protects neither.
   std::set<ColumnId> ListScansWithUniqueKey(const std::set<Source>& sources, bool requires_many_values) const;
-  // The scans whose unique key equals columns of the scan `scan_id`.
-  std::set<ColumnId> ListScansKeyedByScan(ColumnId scan_id) const;
+  // The columns with many values that conditions equate between two of `scans`.
+  std::set<Source> ListEquatedSources(const std::set<ColumnId>& scans) const;
   bool CoversNearlyUniqueKey(const std::set<Source>& sources) const;
 
  private:

@@ -9,15 +9,17 @@
 
 namespace tercet::lineage {
 
-// A column of one scan. Without a table, it is a column of constant rows or a window's row number.
+// A column of one scan. Without a table, it is a column of constant rows, or the result of a call.
 struct Origin {
   ColumnId scan_id = 0;  // tells two scans of one table apart
   ColumnReference column;
   bool is_row_number = false;
   bool has_few_rows = false;  // of constant rows
+  bool is_summary = false;    // a result that can differ in each group of its aggregate or window
 
   auto operator<=>(const Origin&) const = default;
   bool IsTableColumn() const { return !column.table.empty(); }
+  bool IsScanColumn() const { return !is_row_number && !is_summary; }
 };
 
 struct Source {

@@ -29,7 +29,10 @@ ValueSelection ValueSelection::ApplyCall(const ExpressionPtr& call, size_t argum
                                          ComparedOperand operand, bool is_coarse) const {
   ValueSelection result = *this;
   result.is_transformed_ = !is_coarse && (is_transformed_ || !PreservesValue(call));
+  result.is_conditional_ |= call->kind == ExpressionKind::kCase;
   if (!is_coarse || (operand >= ComparedOperand::kJoinedColumn && IsEquality(call))) return result;
+  if (is_transformed_ && IsEquality(call) && operand == ComparedOperand::kOther)
+    result.RecordComparison(call, argument_index);
   const bool is_recognized =
       !is_transformed_ &&
       (operand == ComparedOperand::kJoinedColumn || operand == ComparedOperand::kAggregatedColumn ||
@@ -65,6 +68,7 @@ bool ValueSelection::RecordComparison(const ExpressionPtr& call, size_t argument
 
 void ValueSelection::Merge(const ValueSelection& other) {
   is_transformed_ |= other.is_transformed_;
+  is_conditional_ |= other.is_conditional_;
   has_unknown_test_ |= other.has_unknown_test_;
   has_equality_ |= other.has_equality_;
   boundaries_.insert(other.boundaries_.begin(), other.boundaries_.end());

@@ -39,6 +39,9 @@ class ValueSelection {
 
   // Whether the value is the column itself, up to lossless casts and NULLs.
   bool IsIdentity() const { return !is_transformed_; }
+  // Whether no CASE replaces the column in some rows.
+  bool IsUnconditional() const { return !is_conditional_; }
+  bool HasEquality() const { return has_equality_; }
   // std::nullopt if nothing selects among the values. Remainders split each range into `residue_count` parts.
   std::optional<Selectivity> GetSelectivity(double residue_count) const;
 
@@ -47,6 +50,7 @@ class ValueSelection {
   bool RecordComparison(const ExpressionPtr& call, size_t argument_index);
 
   bool is_transformed_ = false;
+  bool is_conditional_ = false;
   bool has_unknown_test_ = false;
   bool has_equality_ = false;
   std::set<double> boundaries_;  // the first value of each range that comparisons separate

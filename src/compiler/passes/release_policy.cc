@@ -4,6 +4,7 @@
 
 #include "common/error.h"
 #include "compiler/lineage/column_cardinality.h"
+#include "compiler/lineage/count_conditions.h"
 #include "compiler/lineage/output_lineage.h"
 
 namespace tercet {
@@ -36,6 +37,29 @@ class ReleaseRules {
     return entry->second;
   }
 
+  // A batch reads one snapshot of a public table. The recipient's own table has any values that it may
+  // declare.
+  std::optional<lineage::Factor> BoundChosenValues(const ColumnReference& column) const {
+    const TableDefinition& table = catalog_.federation.tables.at(column.table);
+    if (!table.is_public && table.owners != std::vector{recipient_}) return std::nullopt;
+    const ColumnDefinition& definition = table.columns[column.column];
+    if (const auto rows = catalog_.public_rows.find(column.table); rows != catalog_.public_rows.end()) {
+      std::vector<SqlValue> values;
+      for (const SqlRow& row : rows->second) values.push_back(row[column.column]);
+      return lineage::BoundValues(values, definition.type);
+    }
+    Range range;
+    if (IsExactType(definition.type)) range = definition.range.value_or(GetTypeRange(definition.type));
+    if (const auto large = catalog_.public_statistics.find(column.table);
+        large != catalog_.public_statistics.end()) {
+      const PublicColumnStatistics& statistics = large->second.columns.at(column.column);
+      if (statistics.values) return lineage::BoundValues(*statistics.values, definition.type);
+      if (!IsNull(statistics.minimum))
+        range = {std::get<BigInt>(statistics.minimum), std::get<BigInt>(statistics.maximum)};
+    }
+    return IsExactType(definition.type) ? lineage::BoundRange(range, definition.type) : lineage::Factor();
+  }
+
  private:
   const Catalog& catalog_;
   const std::string& recipient_;
@@ -61,7 +85,15 @@ void CheckReleasePolicy(const Query& query, const std::string& recipient, PlanAn
         if (bounds.domain) return bounds.domain->size();
         if (!IsExactType(expression->type) || !IsSmallRange(bounds.range)) return UINT64_MAX;
         return BigInt(bounds.range.maximum - bounds.range.minimum + 1).get_ui();
-      }};
+      },
+      .bound_chosen_values = [&](const ColumnReference& column) { return rules.BoundChosenValues(column); },
+      .is_coarse_label =
+          [&](const ColumnReference& column) { return IsCoarsePublicColumn(analyzer.GetCatalog(), column); },
+      .expands_summaries = true,
+      .admits_large_count =
+          [&](const ExpressionPtr& condition, const PlanColumn& count) {
+            return AdmitsLargeCount(condition, count, analyzer.GetDatabase());
+          }};
   const OutputLineage lineage = TraceOutputs(query, federation, options);
   for (size_t index = 0; index < lineage.sources.size(); ++index) {
     for (const auto& [use, column, is_from_small_group] : lineage.sources[index]) {
@@ -69,10 +101,13 @@ void CheckReleasePolicy(const Query& query, const std::string& recipient, PlanAn
       const std::string advice =
           is_from_small_group
               ? "its groups can hold very few rows; group by fewer keys and by wider buckets, and neither "
-                "group nor filter by a function or a narrow range of the unique key"
+                "group nor filter by a function, a narrow range or a joined label of the unique key"
               : fmt::format(
                     "aggregate over groups of several rows: by columns with at most {} values, by buckets "
-                    "such as months or CASE, or by `keys` of {} that are not unique",
+                    "such as months or CASE, or by `keys` of {} that are not unique; a rank, a running total "
+                    "or a "
+                    "joined label with more values is no bucket, and a factor from the recipient's table "
+                    "needs `ranges`",
                     kFewValuesBound, column.table);
       throw UserError(
           fmt::format("the output column {0} would release {1}.{2} to {3} row by row; {4}; or set "

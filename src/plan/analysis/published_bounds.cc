@@ -108,7 +108,16 @@ uint64_t BoundGroupSizeNorm(const PlanPtr& plan, const std::vector<ExpressionPtr
     }
     best_norm = std::min(best_norm, norm);
   }
-  return best_norm;
+  if (best_norm != kUnbounded || analyzer.GetCatalog().size_bounds.empty() ||
+      analyzer.GetPlacement(plan).placement != Placement::kLocal)
+    return best_norm;
+  const std::vector<size_t> inputs = ListUnrepeatedInputs(plan, key, analyzer);
+  uint64_t norm = inputs.empty() ? kUnbounded : 0;
+  for (const size_t input : inputs) {
+    norm = AddBounds(
+        norm, BoundGroupSizeNorm(plan->inputs[input], MapKeyToInput(plan, input, key), analyzer, only_owner));
+  }
+  return norm;
 }
 
 void AddPublishedBounds(const PlanPtr& plan, PlanAnalyzer& analyzer, DependencyGraph& graph) {

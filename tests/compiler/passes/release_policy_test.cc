@@ -1,5 +1,6 @@
 #include "compiler/passes/release_policy.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "common/error.h"
@@ -318,6 +319,207 @@ TEST(ReleasePolicyTest, RefusesExtremesPerKeyThatIsNearlyUniqueByItsManifest) {
   const std::string sql = "SELECT counterparty_id, max(interest_rate) FROM loans GROUP BY 1";
   EXPECT_EQ(GetRefusal(sql, "office", kLargeRowBound / 2), "");
   EXPECT_THAT(GetRefusal(sql, "office", kLargeRowBound), HasSubstr("very few rows"));
+}
+
+TEST(ReleasePolicyTest, RefusesGroupsByAValueThatNumbersTheRows) {
+  for (const std::string number : {
+           "sum(1) OVER (ORDER BY loan_id)",
+           "sum(CASE WHEN days_past_due >= 0 THEN 1 ELSE 0 END) OVER (ORDER BY origination_date)",
+           "count(*) OVER (ORDER BY currency ROWS UNBOUNDED PRECEDING)",
+           "count(currency) OVER (ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)",
+           "sum(1000) OVER (ORDER BY loan_id) // 100",
+           "sum(bank_id) OVER (ORDER BY bank_id ROWS UNBOUNDED PRECEDING)",
+           "floor(sum(outstanding_amount) OVER (ORDER BY loan_id) / 1000)",
+           "avg(bank_id) OVER (ORDER BY loan_id)",
+           "count_if(currency <> '') OVER (ORDER BY maturity_date DESC)",
+           "row_number() OVER (PARTITION BY greatest(counterparty_id, 'z') ORDER BY loan_id)",
+           "(SELECT count(*) FROM loans b WHERE b.loan_id <= a.loan_id)",
+           "(SELECT sum(1) FROM loans b WHERE b.outstanding_amount > a.outstanding_amount)",
+           "(SELECT count(*) FROM range(5000) WHERE range < a.days_past_due)",
+           "(SELECT sum(notional_amount) FROM trades WHERE trade_id = loan_id)",
+           "(SELECT max(parent_id) FROM counterparties c WHERE c.counterparty_id = loan_id::VARCHAR)",
+       }) {
+    EXPECT_THAT(
+        GetRefusal("SELECT sum(interest_rate) FROM (SELECT *, " + number + " n FROM loans a) GROUP BY n"),
+        HasSubstr("row by row"))
+        << number;
+  }
+}
+
+TEST(ReleasePolicyTest, RefusesGroupsByAKeyAndAPositionWithinIt) {
+  for (const std::string number : {
+           "ntile(100) OVER (PARTITION BY counterparty_id ORDER BY origination_date)",
+           "rank() OVER (PARTITION BY counterparty_id ORDER BY outstanding_amount // 1000)",
+           "sum(1) OVER (PARTITION BY counterparty_id ORDER BY loan_id)",
+           "(SELECT count(*) FROM loans b WHERE b.counterparty_id = a.counterparty_id AND b.loan_id < "
+           "a.loan_id)",
+       }) {
+    const std::string sql = "SELECT sum(interest_rate) FROM (SELECT *, " + number + " n FROM loans a) ";
+    EXPECT_EQ(GetRefusal(sql + "GROUP BY n"), "") << number;
+    EXPECT_THAT(GetRefusal(sql + "GROUP BY counterparty_id, n"), HasSubstr("row by row")) << number;
+    EXPECT_THAT(GetRefusal(sql + "JOIN counterparties USING (counterparty_id) GROUP BY parent_id, n"),
+                HasSubstr("row by row"))
+        << number;
+  }
+}
+
+TEST(ReleasePolicyTest, AcceptsGroupsByCoarseResultsOfCalls) {
+  for (const std::string group : {
+           "dense_rank() OVER (ORDER BY year(origination_date))",
+           "sum(outstanding_amount) OVER (ORDER BY loan_id) > 1e9",
+           "floor(10 * sum(outstanding_amount) OVER (ORDER BY outstanding_amount) / sum(outstanding_amount) "
+           "OVER ())",
+           "10 * row_number() OVER (ORDER BY interest_rate) // count(*) OVER ()",
+           "sum((days_past_due > 90)::INTEGER) OVER (ORDER BY loan_id ROWS 11 PRECEDING)",
+           "lag(currency) OVER (PARTITION BY counterparty_id ORDER BY loan_id)",
+           "count(*) OVER (PARTITION BY counterparty_id)",
+           "sum(outstanding_amount) OVER (PARTITION BY counterparty_id)",
+           "(SELECT count(*) FROM trades WHERE trade_id = loan_id AND trade_date > origination_date)",
+           "year((SELECT max(trade_date) FROM trades WHERE trade_id = loan_id))",
+       }) {
+    EXPECT_EQ(
+        GetRefusal("SELECT n, sum(interest_rate) FROM (SELECT *, " + group + " n FROM loans) GROUP BY n"), "")
+        << group;
+  }
+  EXPECT_EQ(
+      GetRefusal(
+          "SELECT counterparty_id, sum(interest_rate) FROM (FROM loans QUALIFY sum(outstanding_amount) OVER "
+          "(PARTITION BY counterparty_id ORDER BY origination_date) > 5) GROUP BY 1"),
+      "");
+}
+
+TEST(ReleasePolicyTest, RefusesGroupsByLabelsOfHiddenValues) {
+  const std::string labels =
+      "(SELECT range AS id FROM range(5000)) i JOIN (SELECT range AS label FROM range(5000)) "
+      "l ON id = label";
+  for (const std::string& sql : std::vector<std::string>{
+           "SELECT sum(interest_rate) FROM loans, (VALUES (0)) o(shift), range(5000) WHERE loan_id - range = "
+           "shift GROUP BY range",
+           "SELECT sum(interest_rate) FROM loans, range(5000) WHERE loan_id // 2 = range GROUP BY range",
+           "SELECT sum(interest_rate) FROM loans, range(5000) WHERE loan_id::VARCHAR LIKE range::VARCHAR "
+           "GROUP BY range",
+           "SELECT sum(interest_rate) FROM loans, range(5000) WHERE loan_id = range GROUP BY range // 100, "
+           "range % 100",
+           "SELECT count(*) FROM loans, range(5000) WHERE days_past_due <= range GROUP BY range",
+           "SELECT sum(interest_rate) FROM loans, " + labels + " WHERE days_past_due < id GROUP BY label",
+           "SELECT sum(interest_rate) FROM loans, counterparties c WHERE loan_id::VARCHAR = "
+           "c.counterparty_id GROUP BY sector, country",
+           "SELECT count(*) FROM loans, range(5000) WHERE loan_id = 7 AND range < days_past_due",
+           "SELECT (SELECT sum(interest_rate) FROM loans WHERE loan_id <= 500) - (SELECT sum(interest_rate) "
+           "FROM loans WHERE loan_id < 500)",
+       }) {
+    EXPECT_THAT(GetRefusal(sql), HasSubstr("row by row")) << sql;
+  }
+  for (const char* sql : {
+           "SELECT parent_id, sector, country, sum(interest_rate) FROM loans JOIN counterparties USING "
+           "(counterparty_id) GROUP BY ALL",
+           "SELECT range, count(*) FROM loans, range(0, 200) WHERE days_past_due <= range GROUP BY range",
+           "SELECT day, sum(outstanding_amount) FROM loans, range(DATE '2020-01-01', DATE '2026-01-01', "
+           "INTERVAL 1 DAY) "
+           "days(day) WHERE origination_date <= day AND maturity_date > day GROUP BY day",
+       }) {
+    EXPECT_EQ(GetRefusal(sql), "") << sql;
+  }
+}
+
+TEST(ReleasePolicyTest, AFactorNarrowsABucketByItsLargestValue) {
+  const auto get_refusal = [](const std::string& bucket) {
+    return GetRefusal("SELECT DISTINCT " + bucket + " FROM loans JOIN fx_rates USING (currency)");
+  };
+  for (const char* bucket : {
+           "floor(outstanding_amount * (eur_rate + 1000) / 10000)",
+           "floor(outstanding_amount / eur_rate / 200)",
+           "floor(outstanding_amount * (bank_id * 1000) / 10000)",
+           "floor(outstanding_amount * outstanding_amount / 1000000)",
+           "floor(outstanding_amount * loan_id / 1000000)",
+           "floor(log(1.00001, outstanding_amount))",
+           "floor(log(outstanding_amount, 1e300))",
+           "round(1e18 * eur_rate / outstanding_amount)",
+           "round(outstanding_amount * 1000000 / collateral_value)",
+           "round(outstanding_amount / (collateral_value / 1000000))",
+           "round(outstanding_amount / (1 + 0 * collateral_value))",
+           "round(outstanding_amount / least(collateral_value, 1))",
+           "round(outstanding_amount / (collateral_value / collateral_value))",
+       }) {
+    EXPECT_THAT(get_refusal(bucket), HasSubstr("row by row")) << bucket;
+  }
+  for (const char* bucket : {
+           "floor(outstanding_amount * eur_rate / 1000)",
+           "floor(outstanding_amount * CASE WHEN bank_id = 1 THEN 0.5 ELSE 1 END / 100)",
+           "floor(outstanding_amount * (1 - interest_rate / 100) / 100000)",
+           "floor(log(2, outstanding_amount))",
+           "round(100 * outstanding_amount / greatest(collateral_value, 1))",
+           "round((outstanding_amount - impairment_amount) * eur_rate / (collateral_value * eur_rate), 2)",
+       }) {
+    EXPECT_EQ(get_refusal(bucket), "") << bucket;
+  }
+}
+
+TEST(ReleasePolicyTest, RefusesDigitsThatOutputsHoldTogether) {
+  for (const std::string call : {"list({} ORDER BY loan_id)", "arg_max({}, loan_id)"}) {
+    const auto get_refusal = [&](const std::vector<std::string>& digits) {
+      std::string sql = "SELECT counterparty_id";
+      for (const std::string& digit : digits) sql += ", " + fmt::format(fmt::runtime(call), digit);
+      return GetRefusal(sql + " FROM loans GROUP BY 1");
+    };
+    EXPECT_THAT(get_refusal({"days_past_due // 100", "days_past_due % 100"}), HasSubstr("row by row"))
+        << call;
+    EXPECT_EQ(get_refusal({"days_past_due // 100", "days_past_due > 90"}), "") << call;
+  }
+}
+
+TEST(ReleasePolicyTest, AnExistenceTestOfAHiddenColumnSelectsRows) {
+  for (const std::string test : {"parent_id IN (SELECT outstanding_amount::VARCHAR FROM loans)",
+                                 "parent_id NOT IN (SELECT loan_id::VARCHAR FROM loans)",
+                                 "EXISTS (FROM loans WHERE days_past_due::VARCHAR LIKE parent_id)"}) {
+    for (const std::string& sql : {"SELECT sector FROM counterparties WHERE " + test,
+                                   "SELECT sector, " + test + " FROM counterparties"})
+      EXPECT_THAT(GetRefusal(sql), HasSubstr("row by row")) << sql;
+    EXPECT_EQ(GetRefusal("SELECT sector, count(*) FROM counterparties WHERE " + test + " GROUP BY 1"), "")
+        << test;
+  }
+  EXPECT_EQ(GetRefusal("SELECT * FROM counterparties c WHERE EXISTS (FROM loans l WHERE l.counterparty_id = "
+                       "c.counterparty_id AND outstanding_amount > length(parent_id))"),
+            "");
+}
+
+TEST(ReleasePolicyTest, RefusesEveryConditionThatKeepsOnlyGroupsOfOneOrTwoRows) {
+  const std::string sql = "SELECT min(interest_rate) FROM loans GROUP BY counterparty_id HAVING ";
+  for (const char* condition : {"count(*) IN (1, 2)", "count(*) = 1 OR count(*) = 2", "NOT count(*) > 2",
+                                "count(*) - 1 = 0", "count(*) BETWEEN 1 AND 2", "count(1) = 1", "sum(1) < 2",
+                                "count(DISTINCT loan_id) = 1", "1 / count(*) >= 0.5"})
+    EXPECT_THAT(GetRefusal(sql + condition), HasSubstr("row by row")) << condition;
+  for (const char* condition : {"count(*) <= 3", "count(*) = 1000", "count(*) BETWEEN 300 AND 310",
+                                "count(DISTINCT bank_id) = 1", "count(*) FILTER (days_past_due > 90) = 1"})
+    EXPECT_EQ(GetRefusal(sql + condition), "") << condition;
+  EXPECT_THAT(
+      GetRefusal("SELECT rate FROM (SELECT min(interest_rate) AS rate, count(*) = 1 AS is_single FROM loans "
+                 "GROUP BY counterparty_id) WHERE is_single"),
+      HasSubstr("row by row"));
+}
+
+TEST(ReleasePolicyTest, FollowsLabelsAndNumbersThroughUnionsAndLists) {
+  const std::string numbered =
+      " FROM (SELECT *, row_number() OVER (PARTITION BY counterparty_id ORDER BY loan_id) n FROM loans)";
+  for (const std::string& sql : {
+           "SELECT sum(interest_rate)" + numbered + " GROUP BY counterparty_id, n % 100",
+           "SELECT sum(interest_rate)" + kNumberedLoans + " WHERE position = 7",
+           std::string("SELECT sum(interest_rate) FROM loans ASOF JOIN range(5000) ON loan_id >= range GROUP "
+                       "BY range"),
+           std::string("SELECT list(parent_id) FROM loans JOIN counterparties c ON c.counterparty_id = "
+                       "loan_id::VARCHAR"),
+       }) {
+    EXPECT_THAT(GetRefusal(sql), HasSubstr("row by row")) << sql;
+  }
+  for (const std::string& sql : {
+           "SELECT sum(interest_rate) FILTER (position <= 5), sum(interest_rate) FILTER (position <= 10)" +
+               kNumberedLoans,
+           std::string("SELECT counterparty_id, n, sum(interest_rate) FROM loans JOIN (SELECT "
+                       "counterparty_id, row_number() OVER "
+                       "(ORDER BY count(*)) n FROM loans GROUP BY 1) USING (counterparty_id) GROUP BY 1, 2"),
+       }) {
+    EXPECT_EQ(GetRefusal(sql), "") << sql;
+  }
 }
 
 TEST(DisclosuresTest, NameWhatCanStillShowIndividualValues) {

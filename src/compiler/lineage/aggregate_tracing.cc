@@ -1,0 +1,193 @@
+// The sources of the results of aggregates.
+#include <algorithm>
+
+#include "compiler/lineage/equalities.h"
+#include "compiler/lineage/lineage_tracer.h"
+#include "compiler/lineage/literals.h"
+#include "plan/expression_traits.h"
+
+namespace tercet::lineage {
+
+using enum SourceUse;
+
+namespace {
+
+// Whether `call` returns its argument's value in a row that another column chooses.
+bool PicksRow(const AggregateCall& call) {
+  return HasProperty(call.function, FunctionProperty::kSelectsRow) && call.function != Function::kMode;
+}
+
+}  // namespace
+
+Sources LineageTracer::SummarizeSources(const Sources& sources, const IdentifiedScans& scans,
+                                        SourceUse summary_use) {
+  Sources result;
+  for (const auto& [source, resolution] : sources) {
+    if (scans.includes_all || scans.grouped.contains(source.origin.scan_id)) {
+      result[source].Merge(resolution);
+    } else if (source.use != kRowSelector) {
+      result[{source.IsDirect() || summary_use == kAggregate ? summary_use : source.use, source.origin}]
+          .Merge(resolution);
+    }
+  }
+  for (const Source& cause : scans.causes) result[{kRowSelector, cause.origin}];
+  return result;
+}
+
+Sources LineageTracer::TraceProtectedValues(const AggregateCall& call) {
+  if (IsCount(call) || call.arguments.empty()) return {};
+  Sources values;
+  for (const auto& [source, resolution] : TraceValue(call.arguments[0])) {
+    if (!graph_.IsProtected(source)) continue;
+    values[{kRowValue, source.origin, source.is_from_small_group || !resolution.IsExact()}].Merge(resolution);
+  }
+  return values;
+}
+
+Sources LineageTracer::TracePickedValues(const AggregateCall& call, const IdentifiedScans& scans) {
+  if (IsCount(call) || call.arguments.empty()) return {};
+  Sources result;
+  if (PicksValue(call)) {
+    for (const auto& [source, resolution] : TraceValue(call.arguments.at(0))) {
+      if (source.use == kRowValue || source.use == kPickedValue)
+        result[{kPickedValue, source.origin}].Merge(resolution);
+    }
+  }
+  for (const auto& [source, resolution] : TraceValue(call.arguments[0])) {
+    if (!graph_.IsProtected(source)) continue;
+    const GroupSize max_size =
+        PicksValue(call) || source.is_from_small_group ? GroupSize::kSmall : GroupSize::kSingleRow;
+    if (std::min(scans.group_size, EstimateJoinedGroupSize(scans, source.origin)) <= max_size ||
+        CanSelectFewRows(call, scans.group_sources, source.origin))
+      result[{kRowValue, source.origin, /*is_from_small_group=*/true}].Merge(resolution);
+  }
+  return result;
+}
+
+Resolution LineageTracer::MergeExactResolutions(const Sources& sources) const {
+  Resolution merged;
+  for (const auto& [source, resolution] : sources) {
+    if (resolution.IsExact() && graph_.HasManyValues(source.origin)) merged.Merge(resolution);
+  }
+  return merged;
+}
+
+void LineageTracer::AddSummary(ColumnId column, const Resolution& resolution, const Sources& group_sources,
+                               Sources& sources) {
+  const Origin origin{.scan_id = column, .is_summary = true};
+  sources[{kAggregate, origin}] = resolution;
+  summarized_groups_[origin] = group_sources;
+}
+
+void LineageTracer::AddRowNumber(ColumnId column, const Resolution& resolution,
+                                 const std::set<Source>& partition, Sources& sources) {
+  const Origin origin{.scan_id = column, .is_row_number = true};
+  sources[{kRowValue, origin}] = resolution;
+  numbered_partitions_[origin] = partition;
+}
+
+void LineageTracer::TraceSummary(const AggregateCall& call, ColumnId column, const IdentifiedScans& scans,
+                                 Sources& sources) {
+  std::erase_if(sources, [](const auto& entry) { return entry.first.origin.is_summary; });
+  Sources arguments = IsCount(call) ? Sources() : TraceValues(call.arguments);
+  // A scalar subquery passes a row number on.
+  for (const auto& [source, resolution] : Sources(arguments)) {
+    if (source.origin.is_row_number && source.IsDirect() && PicksValue(call) && HasHiddenCause(scans))
+      sources.insert(arguments.extract(source));
+  }
+  const Resolution resolution = MergeExactResolutions(arguments);
+  AddSummary(column, resolution, scans.group_sources, sources);
+  if (resolution.IsExact() || PicksValue(call)) return;
+  std::set<ColumnId> row_scans;
+  for (const Source& cause : scans.causes) {
+    if (!graph_.IsReleasable(cause.origin)) row_scans.insert(cause.origin.scan_id);
+  }
+  if (const auto partition = links_.FindRankPartition(row_scans)) {
+    AddRowNumber(column, GetCountResolution(call), *partition, sources);
+    running_totals_.insert({.scan_id = column, .is_row_number = true});
+  }
+}
+
+Resolution LineageTracer::GetCountResolution(const AggregateCall& call) {
+  const bool is_weighted = !IsCount(call) && !call.arguments.empty();
+  return Resolution(ParseType("INTEGER"))
+      .Scale(is_weighted ? std::max(1.0, factors_.TraceValue(call.arguments[0]).maximum) : 1);
+}
+
+Sources LineageTracer::TraceCall(const AggregateCall& call, ColumnId column, const IdentifiedScans& scans) {
+  const std::set<Source> grouping = ListExactSources(scans.group_sources);
+  const Sources arguments = TraceValues(call.arguments);
+  Sources result = SummarizeSources(arguments, scans, kAggregate);
+  TraceSummary(call, column, scans, result);
+  const std::set<ColumnId> single_row_scans = ListSingleRowScans(call, grouping);
+  for (const Source& source : links_.ListSourcesWithThresholds()) {
+    if (single_row_scans.contains(source.origin.scan_id) ||
+        CanSelectFewRows(call, scans.group_sources, source.origin))
+      result[{kRowValue, source.origin, /*is_from_small_group=*/true}] = Resolution(kVarcharType);
+  }
+  for (const auto& [source, resolution] : arguments) {
+    if (source.use == kRowValue && single_row_scans.contains(source.origin.scan_id))
+      result[source].Merge(resolution);
+  }
+  MergeSources(result, TracePickedValues(call, scans));
+  const bool has_many_groups = std::ranges::any_of(
+      grouping, [&](const Source& source) { return graph_.HasManyValues(source.origin); });
+  if (has_many_groups && PicksRow(call)) MergeSources(result, TraceProtectedValues(call));
+  if (call.function == Function::kList || call.function == Function::kStringAgg) {
+    MergeSources(result, TraceProtectedValues(call));
+    std::set<Source> listed = ListExactSources(TraceValue(call.arguments.at(0)));
+    for (const Source& label : std::set(listed)) {
+      if (graph_.IsReleasable(label.origin) && graph_.HasManyValues(label.origin))
+        listed.merge(links_.ListSeparatedSources(label.origin.scan_id));
+    }
+    for (const Source& source : graph_.ListProtectedSources(listed))
+      result[source] = Resolution(kVarcharType);
+  }
+  return result;
+}
+
+bool LineageTracer::CountsRows(const AggregateCall& call) {
+  if (call.filter && !GetColumns(call.filter).empty()) return false;
+  const auto is_constant = [](const ExpressionPtr& argument) { return GetColumns(argument).empty(); };
+  if (!IsCount(call))
+    return (call.function == Function::kSum || call.function == Function::kCountIf) && !call.is_distinct &&
+           FindLiteralNumber(call.arguments[0]) == 1;
+  if (call.is_distinct) {
+    return std::ranges::any_of(ListExactSources(TraceValues(call.arguments)), [&](const Source& source) {
+      return graph_.IsProtected(source) && graph_.IsRowIdentifier(source.origin);
+    });
+  }
+  return std::ranges::all_of(call.arguments, IsColumn) || std::ranges::all_of(call.arguments, is_constant);
+}
+
+std::set<Source> LineageTracer::TraceAggregate(const PlanPtr& plan, const Aggregate& aggregate) {
+  for (const ExpressionPtr& expression : GetExpressions(Aggregate{.calls = aggregate.calls})) {
+    RecordPartialEqualities(expression);
+    // The difference of two calls has the rows between their conditions.
+    Sources conditions = TraceValue(expression);
+    std::erase_if(conditions, [](const auto& entry) { return entry.second.IsExact(); });
+    MergeSources(selectors_, conditions);
+  }
+  const std::vector<ExpressionPtr>& groups = aggregate.groups;
+  IdentifiedScans scans = IdentifyScans(plan->inputs[0], groups);
+  scans.includes_all |= KeepsVeryFewRows(plan->inputs[0]);
+  if (!scans.includes_all && !HasHiddenCause(scans)) row_groups_[plan] = scans.group_sources;
+  std::map<ColumnId, Sources> values;
+  for (size_t index = 0; index < aggregate.calls.size(); ++index) {
+    const ColumnId column = plan->columns[groups.size() + index].id;
+    sources_[column] = TraceCall(aggregate.calls[index], column, scans);
+    values[column] = TraceProtectedValues(aggregate.calls[index]);
+  }
+  for (size_t index = 0; index < aggregate.calls.size(); ++index) {
+    const PlanColumn& column = plan->columns[groups.size() + index];
+    if (!CountsRows(aggregate.calls[index])) continue;
+    counted_values_[column.id] = values;
+    counts_[column.id] = column;
+  }
+  for (size_t index = 0; index < groups.size(); ++index)
+    sources_[plan->columns[index].id] =
+        SummarizeSources(TraceGroup(plan->inputs[0], groups[index]), scans, kGroup);
+  return graph_.AddEqualSources(ListExactSources(scans.group_sources), /*requires_many_values=*/false);
+}
+
+}  // namespace tercet::lineage

@@ -1,0 +1,228 @@
+// Whether the groups of an aggregate or a window can be single rows.
+#include <algorithm>
+
+#include "compiler/lineage/lineage_tracer.h"
+#include "plan/expression_traits.h"
+
+namespace tercet::lineage {
+
+using enum SourceUse;
+
+GroupingShape LineageTracer::DescribeGrouping(const PlanPtr& input, const std::vector<ExpressionPtr>& groups,
+                                              const std::set<Source>& grouping) {
+  std::set<Source> constant_in_group = fixed_sources_;
+  constant_in_group.insert(grouping.begin(), grouping.end());
+  GroupingShape shape{.covers_nearly_unique_key = graph_.CoversNearlyUniqueKey(constant_in_group)};
+  std::map<ColumnId, std::set<Origin>> keys_by_scan;
+  for (const Source& source : grouping) {
+    if (!graph_.IsPrivate(source.origin) || !graph_.HasManyValues(source.origin)) continue;
+    std::set<Origin>& keys = keys_by_scan[source.origin.scan_id];
+    if (!options_.is_releasable(source.origin.column.table)) keys.insert(source.origin);
+    shape.key_count = std::max<size_t>({shape.key_count, keys.size(), 1});
+  }
+  for (const ExpressionPtr& group : groups) {
+    ResultCounts classes;
+    bool reads_row_number = false;
+    for (const auto& [source, resolution] : ExpandSummaries(input, group)) {
+      if (!source.IsDirect() || resolution.IsExact() || !graph_.HasManyValues(source.origin)) continue;
+      classes.Merge(resolution.GetClasses());
+      reads_row_number |= source.origin.is_row_number;
+      shape.is_arbitrary_split |=
+          (graph_.IsRowIdentifier(source.origin) && !options_.is_releasable(source.origin.column.table)) ||
+          (resolution.GetClasses().HasRemainder() && !graph_.ListProtectedSources({source}).empty());
+    }
+    if (classes.CountCombinations() == 1) continue;
+    const double count =
+        std::min(classes.CountCombinations(), static_cast<double>(options_.count_results(input, group)));
+    shape.class_count *= std::max(count, 1.0);
+    if (reads_row_number) shape.row_number_class_count *= count;
+  }
+  return shape;
+}
+
+Sources LineageTracer::ExpandSummaries(const PlanPtr& input, const ExpressionPtr& group) {
+  Sources sources = TraceGroup(input, group);
+  for (const auto& [source, resolution] : Sources(sources)) {
+    if (options_.expands_summaries && source.origin.is_summary && resolution.IsExact() &&
+        options_.count_results(input, group) > kFewValuesBound)
+      MergeSources(sources, summarized_groups_[source.origin]);
+  }
+  return sources;
+}
+
+std::map<Source, GroupSize> LineageTracer::TraceLabels(const PlanPtr& input,
+                                                       const std::vector<ExpressionPtr>& groups,
+                                                       std::set<Source>& grouping) {
+  std::map<Source, GroupSize> labeled;
+  std::map<Source, double> label_counts;  // of the labels with few values
+  const bool has_key = std::ranges::any_of(grouping, [&](const Source& source) {
+    return !graph_.IsReleasable(source.origin) && graph_.IsIdentifier(source.origin);
+  });
+  for (const ExpressionPtr& group : groups) {
+    std::map<Source, double> split;  // with the combinations of its labels
+    for (const auto& [label, resolution] : ExpandSummaries(input, group)) {
+      if (!label.IsDirect() || !graph_.IsReleasable(label.origin)) continue;
+      const std::set<Source> separated = links_.ListSeparatedSources(label.origin.scan_id);
+      if (!HasManyLabels(input, group, label.origin, resolution)) {
+        for (const Source& source : separated) split.emplace(source, 1).first->second *= kFewValuesBound;
+        continue;
+      }
+      const bool is_key = graph_.IsIdentifier(label.origin);
+      for (const Source& source : separated) {
+        GroupSize& size = labeled.emplace(source, GroupSize::kSmall).first->second;
+        if (is_key) continue;
+        size = GroupSize::kSingleRow;
+        if (graph_.IsProtected(source) && resolution.IsExact() &&
+            !options_.is_coarse_label(label.origin.column))
+          grouping.insert(source);
+      }
+    }
+    // Such labels of a hidden unique key can be its digits.
+    for (const auto& [source, combination_count] : split) {
+      if (!graph_.IsProtected(source) || !graph_.IsRowIdentifier(source.origin)) continue;
+      double& count = label_counts.emplace(source, has_key ? kFewValuesBound : 1).first->second;
+      count *= std::min(static_cast<double>(options_.count_results(input, group)), combination_count);
+      if (count > kFewValuesBound) labeled[source] = GroupSize::kSingleRow;
+    }
+  }
+  return labeled;
+}
+
+bool LineageTracer::HasManyLabels(const PlanPtr& input, const ExpressionPtr& group, const Origin& label,
+                                  const Resolution& resolution) const {
+  return graph_.HasManyValues(label) && options_.count_results(input, group) > kFewValuesBound &&
+         (resolution.IsExact() || resolution.GetClasses().CountCombinations() > kFewValuesBound ||
+          (IsNumberType(group->type) && !graph_.IsTime(label)));
+}
+
+bool LineageTracer::NumbersAllRows(const Origin& number, std::set<Source> grouping) {
+  const auto can_label_partition = [&](const Source& source) {
+    return source.origin.IsScanColumn() && graph_.HasManyValues(source.origin);
+  };
+  if (std::ranges::any_of(grouping, can_label_partition)) return true;
+  grouping.insert(fixed_sources_.begin(), fixed_sources_.end());
+  return std::ranges::includes(graph_.AddEqualSources(grouping, /*requires_many_values=*/false),
+                               numbered_partitions_[number]);
+}
+
+IdentifiedScans LineageTracer::IdentifyScans(const PlanPtr& input, const std::vector<ExpressionPtr>& groups) {
+  Sources group_sources;
+  for (const ExpressionPtr& group : groups) {
+    MergeSources(group_sources, ExpandSummaries(input, group));
+    // A group of a union joins its inputs.
+    if (IsColumn(group)) links_.RecordTest(TraceValue(group), /*is_inequality=*/false);
+  }
+  std::set<Source> grouping = ListExactSources(group_sources);
+  std::map<Source, GroupSize> labeled_sources = TraceLabels(input, groups, grouping);
+  IdentifiedScans scans{.grouped = graph_.ListScansWithUniqueKey(grouping, /*requires_many_values=*/false),
+                        .causes = graph_.ListProtectedSources(grouping),
+                        .group_size = EstimateGroupSize(DescribeGrouping(input, groups, grouping)),
+                        .group_sources = std::move(group_sources),
+                        .labeled_sources = std::move(labeled_sources)};
+  for (const Source& source : scans.causes) scans.grouped.insert(source.origin.scan_id);
+  for (const auto& [source, resolution] : scans.group_sources) {
+    if (!source.IsDirect() || !source.origin.is_row_number) continue;
+    // A partition can have fewer rows than a remainder has results.
+    const bool is_exact = resolution.IsExact() || (resolution.GetClasses().HasRemainder() &&
+                                                   !numbered_partitions_[source.origin].empty());
+    scans.includes_all |= is_exact && NumbersAllRows(source.origin, grouping);
+  }
+  for (const Source& source : grouping) {
+    if (source.use == kRowValue && scans.grouped.contains(source.origin.scan_id)) scans.causes.insert(source);
+  }
+  return scans;
+}
+
+std::set<ColumnId> LineageTracer::ListSingleRowScans(const AggregateCall& call, std::set<Source> grouping) {
+  grouping.insert(fixed_sources_.begin(), fixed_sources_.end());
+  if (call.filter) grouping.merge(ListFixedSources(call.filter, grouping));
+  for (const ExpressionPtr& argument : call.arguments) {
+    if (argument->kind == ExpressionKind::kCase && argument->arguments.size() == 3)
+      grouping.merge(ListFixedSources(argument->arguments[0], grouping));
+  }
+  return graph_.ListScansWithUniqueKey(grouping, /*requires_many_values=*/true);
+}
+
+bool LineageTracer::CanSelectFewRows(const AggregateCall& call, const Sources& group_sources,
+                                     const Origin& value) {
+  Sources selectors = TraceValues(GetExpressions(Aggregate{.calls = {call}}));
+  std::erase_if(selectors, [&](const auto& entry) { return entry.first.origin == value; });
+  MergeSources(selectors, selectors_);
+  MergeSources(selectors, group_sources);
+  const std::set<Source> grouping =
+      graph_.AddEqualSources(ListExactSources(group_sources), /*requires_many_values=*/false);
+  std::set<Source> confined = fixed_sources_;
+  confined.insert(grouping.begin(), grouping.end());
+  for (const auto& entry : selectors) {
+    const Source& source = entry.first;
+    if (!source.IsDirect() || (!graph_.IsIdentifier(source.origin) && !source.origin.is_row_number)) continue;
+    Resolution resolution;
+    for (const Source& equal : graph_.AddEqualSources({source}, /*requires_many_values=*/true)) {
+      if (selectors.contains(equal)) resolution.Merge(selectors.at(equal));
+    }
+    // Two scans of a table differ by the rows between their ranges.
+    for (const auto& [other, other_resolution] : selectors) {
+      if (other.IsDirect() && source.origin.IsTableColumn() && other.origin.column == source.origin.column &&
+          other_resolution.GetSelectivity() == Selectivity::kWideRange &&
+          resolution.GetSelectivity() == Selectivity::kWideRange)
+        resolution.Merge(other_resolution);
+    }
+    // A threshold on a running total is no limit on the rows.
+    if (running_totals_.contains(source.origin) ? resolution.GetSelectivity() != Selectivity::kFewValues
+                                                : !resolution.CanSelectFewValues())
+      continue;
+    if (resolution.IsEquatedWithConstant() && numbered_scans_[source.origin].contains(value.scan_id))
+      return true;
+    confined.insert(source);
+    const std::set<Source>& partition = numbered_partitions_[source.origin];
+    if (!partition.empty() && std::ranges::includes(grouping, partition)) return true;
+  }
+  return graph_.ListScansWithUniqueKey(confined, /*requires_many_values=*/true).contains(value.scan_id);
+}
+
+GroupSize LineageTracer::EstimateJoinedGroupSize(const IdentifiedScans& scans, const Origin& value) const {
+  GroupSize size = GroupSize::kLarge;
+  std::set<Source> labeled;
+  for (const GroupSize label_size : {GroupSize::kSingleRow, GroupSize::kSmall}) {
+    for (const auto& [source, source_size] : scans.labeled_sources) {
+      if (source_size == label_size) labeled.insert(source);
+    }
+    if (graph_.ListScansWithUniqueKey(labeled, /*requires_many_values=*/true).contains(value.scan_id))
+      size = std::min(size, label_size);
+  }
+  for (const Source& group : ListExactSources(scans.group_sources)) {
+    if (!graph_.HasManyValues(group.origin)) continue;
+    // Under an inequality, the groups of adjacent thresholds differ by a row.
+    for (const auto& [origin, threshold] : compared_sources_) {
+      if (threshold.origin != group.origin || origin.scan_id != value.scan_id) continue;
+      if (graph_.IsRowIdentifier(origin)) return GroupSize::kSingleRow;
+      if (origin == value) size = std::min(size, GroupSize::kSmall);
+    }
+  }
+  return size;
+}
+
+bool LineageTracer::HasHiddenCause(const IdentifiedScans& scans) const {
+  return std::ranges::any_of(scans.causes,
+                             [&](const Source& cause) { return !graph_.IsReleasable(cause.origin); });
+}
+
+Sources LineageTracer::TraceGroup(const PlanPtr& input, const ExpressionPtr& group) {
+  Sources sources = TraceValue(group);
+  const bool is_exact = !graph_.ListProtectedSources(ListExactSources(sources)).empty();
+  const auto is_protected = [&](const auto& entry) {
+    return !graph_.ListProtectedSources({entry.first}).empty();
+  };
+  const bool is_remainder =
+      ContainsCallOf(group, Function::kModulo) && std::ranges::any_of(sources, is_protected);
+  if (!is_exact && !is_remainder) return sources;
+  const uint64_t result_count = std::max<uint64_t>(options_.count_results(input, group), 1);
+  const bool is_bucket = result_count <= kFewValuesBound;
+  for (auto& [source, resolution] : sources) {
+    if (is_bucket && is_exact) resolution = resolution.Classify(group, static_cast<double>(result_count));
+    if (!is_bucket && !is_exact) resolution = Resolution(kVarcharType);
+  }
+  return sources;
+}
+
+}  // namespace tercet::lineage

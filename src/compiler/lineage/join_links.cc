@@ -1,0 +1,93 @@
+#include "compiler/lineage/join_links.h"
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+
+#include "plan/plan_rewriting.h"
+
+namespace tercet::lineage {
+
+void JoinLinks::RecordTest(const Sources& operands, bool is_inequality) {
+  Link link{.is_inequality = is_inequality};
+  for (const auto& [source, resolution] : operands) {
+    if (source.use == SourceUse::kRowSelector || !source.origin.IsScanColumn()) continue;
+    link.operands[source] = resolution;
+    link.scans.insert(source.origin.scan_id);
+  }
+  if (link.scans.size() > 1) links_.push_back(std::move(link));
+}
+
+std::set<ColumnId> JoinLinks::ListConnectedScans(ColumnId scan_id) const {
+  std::set<ColumnId> scans = {scan_id};
+  for (size_t known_count = 0; std::exchange(known_count, scans.size()) < scans.size();) {
+    for (const Link& link : links_) {
+      if (!Intersects(link.scans, scans)) continue;
+      for (const Source& source : std::views::keys(link.operands)) {
+        if (graph_.IsReleasable(source.origin)) scans.insert(source.origin.scan_id);
+      }
+    }
+  }
+  return scans;
+}
+
+std::set<Source> JoinLinks::ListSeparatedSources(ColumnId scan_id) const {
+  const std::set<ColumnId> scans = ListConnectedScans(scan_id);
+  std::set<Source> separated;
+  std::map<Source, size_t> inequality_counts;
+  for (const Link& link : links_) {
+    if (!Intersects(link.scans, scans)) continue;
+    for (const auto& [source, resolution] : link.operands) {
+      if (!source.IsDirect() || graph_.IsReleasable(source.origin)) continue;
+      const bool is_row_identifier = graph_.IsRowIdentifier(source.origin);
+      if (!resolution.IsExact() &&
+          !(is_row_identifier && resolution.GetClasses().CountCombinations() > kFewValuesBound))
+        continue;
+      if (link.is_inequality && !is_row_identifier) {
+        ++inequality_counts[source];
+      } else {
+        separated.insert(source);
+      }
+    }
+  }
+  // Beside an equality of keys, an inequality only filters the matches.
+  const auto has_many_values = [&](const Source& source) { return graph_.HasManyValues(source.origin); };
+  if (std::ranges::any_of(separated, has_many_values)) return separated;
+  for (const auto& [source, count] : inequality_counts) {
+    // The rows before each day are an ordinary report.
+    if (count > 1 || !graph_.IsTime(source.origin)) separated.insert(source);
+  }
+  return separated;
+}
+
+std::set<Source> JoinLinks::ListSourcesWithThresholds() const {
+  std::set<Source> compared;
+  for (const Link& link : links_) {
+    const std::set<Source> exact = ListExactSources(link.operands);
+    const auto is_threshold = [&](const Source& source) {
+      return graph_.IsReleasable(source.origin) && graph_.HasManyValues(source.origin);
+    };
+    if (!link.is_inequality || std::ranges::none_of(exact, is_threshold)) continue;
+    std::ranges::copy_if(exact, std::inserter(compared, compared.end()), [&](const Source& source) {
+      return graph_.IsProtected(source) && !graph_.IsTime(source.origin);
+    });
+  }
+  return compared;
+}
+
+std::optional<std::set<Source>> JoinLinks::FindRankPartition(const std::set<ColumnId>& scans) const {
+  for (const Link& link : links_) {
+    std::set<ColumnId> compared;
+    for (const Source& source : ListExactSources(link.operands)) {
+      if (graph_.HasManyValues(source.origin)) compared.insert(source.origin.scan_id);
+    }
+    if (!link.is_inequality || compared.size() < 2 || !Intersects(compared, scans)) continue;
+    const std::set<Source> partition = graph_.ListEquatedSources(compared);
+    // The matches of a unique key are the details of one row.
+    if (!Intersects(graph_.ListScansWithUniqueKey(partition, /*requires_many_values=*/true), compared))
+      return partition;
+  }
+  return std::nullopt;
+}
+
+}  // namespace tercet::lineage

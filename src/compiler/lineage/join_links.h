@@ -1,0 +1,47 @@
+// The tests that relate columns of different scans. A table that the recipient knows or chooses can give each
+// tested value a label of its own, so a group per label can be a group per value.
+//
+//   loans JOIN segments USING (id) GROUP BY segment                   segment separates loans.id
+//   loans JOIN bands ON amount BETWEEN low AND high GROUP BY band     band separates loans.amount
+//   loans JOIN registry USING (customer) GROUP BY name                name separates loans.customer
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "compiler/lineage/source_graph.h"
+
+namespace tercet::lineage {
+
+class JoinLinks {
+ public:
+  // `graph` must outlive the links.
+  explicit JoinLinks(const SourceGraph& graph) : graph_(graph) {}
+
+  // `operands` are the sources of the arguments of one test, such as a comparison or LIKE.
+  void RecordTest(const Sources& operands, bool is_inequality);
+
+  // The columns of hidden tables whose values a column of the releasable scan `scan_id` can tell apart.
+  std::set<Source> ListSeparatedSources(ColumnId scan_id) const;
+  // The protected columns, other than times, that an inequality compares with many constant or releasable
+  // values, so that the number of matches gives their value.
+  std::set<Source> ListSourcesWithThresholds() const;
+  // If an inequality relates the rows of one of `scans` to those of another scan, so that an aggregate of the
+  // matches can number them: the columns with many values within which it does.
+  std::optional<std::set<Source>> FindRankPartition(const std::set<ColumnId>& scans) const;
+
+ private:
+  struct Link {
+    Sources operands;  // without selectors
+    std::set<ColumnId> scans;
+    bool is_inequality = false;
+  };
+
+  // `scan_id`, and the releasable scans that links connect with it through releasable scans.
+  std::set<ColumnId> ListConnectedScans(ColumnId scan_id) const;
+
+  const SourceGraph& graph_;
+  std::vector<Link> links_;
+};
+
+}  // namespace tercet::lineage

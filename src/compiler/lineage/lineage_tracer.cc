@@ -1,0 +1,234 @@
+#include "compiler/lineage/lineage_tracer.h"
+
+#include <algorithm>
+#include <limits>
+#include <ranges>
+
+#include "compiler/lineage/count_conditions.h"
+#include "plan/expression_traits.h"
+
+namespace tercet::lineage {
+
+using enum SourceUse;
+
+bool PicksValue(const AggregateCall& call) {
+  return HasProperty(call.function, FunctionProperty::kSelectsByValue | FunctionProperty::kSelectsRow |
+                                        FunctionProperty::kQuantile);
+}
+
+bool KeepsVeryFewRows(const PlanPtr& plan) {
+  const auto* sort = plan->GetIf<Sort>();
+  if (sort != nullptr && sort->limit && std::cmp_less_equal(*sort->limit, kMaxExposedRowCount)) return true;
+  return plan->inputs.size() == 1 && KeepsVeryFewRows(plan->inputs[0]);
+}
+
+std::set<Source> LineageTracer::TracePlan(const PlanPtr& plan) {
+  std::set<Source> grouping;
+  const auto* join = plan->GetIf<Join>();
+  for (size_t index = 0; index < plan->inputs.size(); ++index) {
+    std::set<Source> input_grouping = TracePlan(plan->inputs[index]);
+    if (index == 0 || join == nullptr || join->type <= JoinType::kFull) grouping.merge(input_grouping);
+  }
+  const std::vector<PlanColumn>& columns = plan->columns;
+  factors_.DefineColumns(plan);
+  InheritRowGroups(plan);
+  if (plan->inputs.empty()) {
+    TraceLeaf(plan);
+  } else if (plan->GetIf<Project>() != nullptr) {
+    TraceProjection(plan);
+  } else if (const auto* aggregate = plan->GetIf<Aggregate>()) {
+    return TraceAggregate(plan, *aggregate);
+  } else if (const auto* window = plan->GetIf<Window>()) {
+    TraceWindow(plan, *window);
+  } else if (plan->GetIf<Union>() != nullptr) {
+    for (size_t index = 0; index < columns.size(); ++index) {
+      for (const PlanPtr& input : plan->inputs)
+        MergeSources(sources_[columns[index].id], TraceValue(MakeColumn(input->columns[index])));
+    }
+  } else {
+    const auto* sort = plan->GetIf<Sort>();
+    if (sort == nullptr) RecordCondition(GetExpressions(plan->op).front());
+    if (sort != nullptr && KeepsVeryFewRows(plan)) fixed_sources_.merge(ListExactSources(TraceColumns(plan)));
+    if (sort == nullptr || sort->limit) MergeSources(selectors_, TraceValues(GetExpressions(plan->op)));
+    if (join == nullptr || join->type <= JoinType::kFull) AddSelectors(columns, GetExpressions(plan->op));
+    if (join != nullptr && join->type > JoinType::kFull) TraceExistence(plan, *join);
+  }
+  return grouping;
+}
+
+std::set<OutputSource> LineageTracer::ListOutputSources(const PlanColumn& column,
+                                                        const Sources& all_sources) {
+  std::set<OutputSource> result;
+  for (const Source& source : std::views::keys(sources_[column.id])) {
+    const bool needs_exact_value = source.is_from_small_group || source.use == kPickedValue;
+    Resolution resolution = all_sources.at(source);
+    // The labels of the groups can hold the other digits.
+    if (const auto label = all_sources.find({kGroup, source.origin});
+        source.is_from_small_group && label != all_sources.end() && !label->second.IsExact())
+      resolution.Merge(label->second);
+    if (source.origin.IsTableColumn() && (!needs_exact_value || resolution.IsExact()))
+      result.insert({source.use, source.origin.column, source.is_from_small_group});
+  }
+  for (const Source& source : graph_.ListProtectedSources(ListExactSources(sources_[column.id])))
+    result.insert({kRowValue, source.origin.column, source.is_from_small_group});
+  return result;
+}
+
+Sources LineageTracer::TraceColumns(const PlanPtr& plan) { return TraceValues(MakeColumns(plan->columns)); }
+
+std::map<ColumnReference, Selectivity> LineageTracer::ListSelectedColumns() {
+  std::map<ColumnReference, Selectivity> columns;
+  const auto add_column = [&](const Source& source, Selectivity selectivity) {
+    for (const Source& equal : graph_.AddEqualSources({source}, /*requires_many_values=*/false)) {
+      const ColumnReference& column = equal.origin.column;
+      if (equal.origin.IsTableColumn()) columns[column] = std::max(columns[column], selectivity);
+    }
+  };
+  Sources tests;
+  for (const auto& [expression, sources] : expression_sources_) MergeSources(tests, sources);
+  for (const auto& [source, resolution] : tests) {
+    const std::optional<Selectivity> selectivity = resolution.GetSelectivity();
+    if (source.IsDirect() && selectivity) add_column(source, *selectivity);
+  }
+  for (const Source& source : graph_.ListSourcesEqualToFewValues())
+    add_column(source, Selectivity::kFewValues);
+  return columns;
+}
+
+void LineageTracer::InheritRowGroups(const PlanPtr& plan) {
+  if (plan->inputs.empty() || plan->GetIf<Aggregate>() != nullptr) return;
+  Sources group_sources;
+  for (const PlanPtr& input : plan->inputs) {
+    if (!row_groups_.contains(input)) return;
+    MergeSources(group_sources, row_groups_.at(input));
+  }
+  row_groups_[plan] = std::move(group_sources);
+}
+
+void LineageTracer::TraceLeaf(const PlanPtr& plan) {
+  const auto* scan = plan->GetIf<Scan>();
+  const bool has_few_rows = scan == nullptr && plan->GetIf<Values>()->rows.size() <= kFewValuesBound;
+  for (size_t index = 0; index < plan->columns.size(); ++index) {
+    const ColumnReference column = scan == nullptr
+                                       ? ColumnReference{"", index}
+                                       : ColumnReference{scan->table, scan->column_indexes[index]};
+    const Origin origin{plan->columns.front().id, column, /*is_row_number=*/false, has_few_rows};
+    const auto& [id, type] = plan->columns[index];
+    sources_[id] = {{{kRowValue, origin}, Resolution(type)}};
+    if (scan != nullptr)
+      factors_.DefineColumn(
+          id, options_.bound_chosen_values(column).value_or(DescribeHiddenFactor(origin, type)));
+  }
+}
+
+Factor LineageTracer::DescribeHiddenFactor(const Origin& origin, const SqlType& type) const {
+  Factor factor{.minimum = 1, .maximum = 1, .may_be_negative = false};
+  if (!graph_.HasManyValues(origin)) return factor;
+  if (graph_.IsIdentifier(origin)) return {.minimum = 1};
+  constexpr size_t kMaxNarrowBits = 32;
+  constexpr double kAmountSize = 100;
+  const bool is_amount =
+      IsIntegerOrDecimal(type) && type.scale <= 2 && GetTypeRange(type).GetBitWidth() > kMaxNarrowBits;
+  factor.measure_count = 1;
+  factor.measure_size = is_amount ? kAmountSize : 1;
+  return factor;
+}
+
+void LineageTracer::TraceProjection(const PlanPtr& plan) {
+  const Substitution definitions = GetDefinitions(plan);
+  for (const auto& [column, expression] : definitions) sources_[column] = TraceValue(expression);
+  for (const auto& [count_copy, expression] : definitions) {
+    const ColumnSet operands = GetColumns(expression);
+    if (operands.size() != 1 || counted_values_[*operands.begin()].empty()) continue;
+    const ExpressionPtr function = Substitute(expression, count_functions_);
+    if (!CanRelocate(function)) continue;
+    count_functions_[count_copy] = function;
+    for (const auto& [column, definition] : definitions) {
+      for (const ColumnId operand : GetColumns(definition)) {
+        if (IsColumn(definition) || MergeExactResolutions(sources_[column]).IsExact())
+          MergeSources(counted_values_[count_copy][column], counted_values_[*operands.begin()][operand]);
+      }
+    }
+  }
+}
+
+Sources LineageTracer::TraceValue(const ExpressionPtr& expression) {
+  if (IsColumn(expression)) return sources_[expression->column];
+  if (const auto known = expression_sources_.find(expression); known != expression_sources_.end())
+    return known->second;
+  const std::vector<ExpressionPtr>& arguments = expression->arguments;
+  // A scalar subquery fails on a second row.
+  if (expression->kind == ExpressionKind::kCase && IsCallOf(arguments[0], {Function::kGreater}) &&
+      IsConstant(arguments[0]->arguments[1], 1) && ContainsCallOf(arguments[1], Function::kError)) {
+    for (const ColumnId count : GetColumns(arguments[0])) ExposeSingleRows(count);
+  }
+  const bool is_connective =
+      expression->kind == ExpressionKind::kCase ||
+      IsCallOf(expression, {Function::kAnd, Function::kOr, Function::kNot, Function::kCoalesce,
+                            Function::kIsNull, Function::kIsNotNull});
+  if (expression->type == kBooleanType && !is_connective)
+    links_.RecordTest(TraceValues(arguments), IsOrderComparison(expression));
+  Sources sources;
+  for (size_t index = 0; index < arguments.size(); ++index) {
+    const bool is_comparison =
+        IsComparison(expression) ||
+        IsCallOf(expression, {Function::kIsDistinctFrom, Function::kIsNotDistinctFrom});
+    for (const auto& [source, resolution] : TraceValue(arguments[index])) {
+      const ComparedOperand operand =
+          is_comparison ? ClassifyOperand(arguments[1 - index], source.origin) : ComparedOperand::kOther;
+      sources[source].Merge(
+          resolution.ApplyCall(expression, index, FindScaling(expression, index, source), operand));
+    }
+  }
+  return expression_sources_[expression] = sources;
+}
+
+Sources LineageTracer::TraceValues(const std::vector<ExpressionPtr>& expressions) {
+  Sources sources;
+  for (const ExpressionPtr& expression : expressions) MergeSources(sources, TraceValue(expression));
+  return sources;
+}
+
+Scaling LineageTracer::FindScaling(const ExpressionPtr& call, size_t index, const Source& source) {
+  constexpr double kInfinity = std::numeric_limits<double>::infinity();
+  if (call->arguments.size() != 2 || source.use == kRowSelector ||
+      !IsCallOf(call, {Function::kAdd, Function::kSubtract, Function::kMultiply, Function::kDivide,
+                       Function::kIntegerDivide}))
+    return {};
+  const ExpressionPtr& other_operand = call->arguments[1 - index];
+  const bool is_repeated = ListExactSources(TraceValue(other_operand)).contains(source);
+  if (IsCallOf(call, {Function::kAdd, Function::kSubtract}))
+    return {is_repeated && call->function == Function::kAdd ? 2.0 : 1.0};
+  const Factor other = factors_.TraceValue(other_operand);
+  if (call->function == Function::kMultiply)
+    return {is_repeated || other.is_summary ? kInfinity : other.maximum * other.measure_size};
+  const Factor dividend = factors_.TraceValue(call->arguments[0]);
+  const Factor divisor = factors_.TraceValue(call->arguments[1]);
+  if (other.measure_count > 0 || (source.origin.is_row_number && other.is_summary))
+    return {dividend.maximum / divisor.maximum, /*is_ratio=*/true};
+  return {index == 0 ? 1 / divisor.minimum : kInfinity};
+}
+
+ComparedOperand LineageTracer::ClassifyOperand(const ExpressionPtr& operand, const Origin& compared) {
+  ComparedOperand kind = ComparedOperand::kOther;
+  for (const auto& [source, resolution] : TraceValue(operand)) {
+    const Origin& origin = source.origin;
+    if (!origin.IsTableColumn() || origin == compared || !resolution.IsExact()) continue;
+    if (origin.scan_id == compared.scan_id && !(graph_.IsIdentifier(origin) && resolution.IsIdentity()))
+      continue;
+    if (resolution.IsIdentity())
+      return source.IsDirect() ? ComparedOperand::kJoinedColumn : ComparedOperand::kAggregatedColumn;
+    if (source.IsDirect()) kind = ComparedOperand::kJoinedExpression;
+  }
+  return kind;
+}
+
+void LineageTracer::AddSelectors(const std::vector<PlanColumn>& columns,
+                                 const std::vector<ExpressionPtr>& expressions) {
+  for (const auto& [source, resolution] : TraceValues(expressions)) {
+    if (source.use > kRowSelector || source.is_from_small_group) continue;
+    for (const PlanColumn& column : columns) sources_[column.id][{kRowSelector, source.origin}];
+  }
+}
+
+}  // namespace tercet::lineage

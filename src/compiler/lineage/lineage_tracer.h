@@ -1,0 +1,163 @@
+// The state of TraceOutputs. Its methods are defined in one file per kind of operator.
+#pragma once
+
+#include <map>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "compiler/lineage/group_size.h"
+#include "compiler/lineage/join_links.h"
+#include "compiler/lineage/source_graph.h"
+#include "plan/plan_rewriting.h"
+
+namespace tercet::lineage {
+
+// Whether the result of `call` is the argument's value in one of the rows, or lies between two adjacent ones.
+bool PicksValue(const AggregateCall& call);
+// Whether a limit leaves `plan` at most kMaxExposedRowCount rows.
+bool KeepsVeryFewRows(const PlanPtr& plan);
+
+// The scans of which each group of an aggregate or a window holds a single row, or a single protected value.
+struct IdentifiedScans {
+  bool includes_all = false;
+  std::set<ColumnId> grouped;
+  std::set<Source> causes;  // the grouping columns that identify those
+  GroupSize group_size = GroupSize::kLarge;
+  Sources group_sources;
+  // The hidden columns whose values the groups' labels separate, with the size of those groups.
+  std::map<Source, GroupSize> labeled_sources;
+};
+
+// Works on a tree in which each column is defined once.
+class LineageTracer {
+ public:
+  LineageTracer(const Federation& federation, const LineageOptions& options)
+      : graph_(federation, options), options_(options), links_(graph_) {}
+
+  // Returns the grouping columns of the rows of `plan`.
+  std::set<Source> TracePlan(const PlanPtr& plan);
+  // An output that equals a protected column, by a join or a subquery, carries its values too. `all_sources`
+  // are those of all outputs, which can together give an exact value.
+  std::set<OutputSource> ListOutputSources(const PlanColumn& column, const Sources& all_sources);
+  Sources TraceColumns(const PlanPtr& plan);
+  std::map<ColumnReference, Selectivity> ListSelectedColumns();
+
+ private:
+  // lineage_tracer.cc
+
+  // Each row of `plan` stands for one group of each of its inputs.
+  void InheritRowGroups(const PlanPtr& plan);
+  void TraceLeaf(const PlanPtr& plan);
+  // The recipient may know an identifier, and divide by it.
+  Factor DescribeHiddenFactor(const Origin& origin, const SqlType& type) const;
+  void TraceProjection(const PlanPtr& plan);
+  Sources TraceValue(const ExpressionPtr& expression);
+  Sources TraceValues(const std::vector<ExpressionPtr>& expressions);
+  // What `call` does to `source`, which its argument `index` reads.
+  Scaling FindScaling(const ExpressionPtr& call, size_t index, const Source& source);
+  ComparedOperand ClassifyOperand(const ExpressionPtr& operand, const Origin& compared);
+  void AddSelectors(const std::vector<PlanColumn>& columns, const std::vector<ExpressionPtr>& expressions);
+
+  // condition_tracing.cc
+
+  // An EXISTS tests the groups of its subquery's rows by the operands of its equalities.
+  void TraceExistence(const PlanPtr& plan, const Join& join);
+  // If `count` is a count that is now known to be very small, the other calls of its aggregate hold row
+  // values.
+  void ExposeSingleRows(ColumnId count);
+  // The columns to which `condition` leaves one value in a group of `grouping`.
+  std::set<Source> ListFixedSources(const ExpressionPtr& condition, const std::set<Source>& grouping);
+  void RecordPartialEqualities(const ExpressionPtr& expression);
+  // Each pair of exact sources of the two operands that belong to different scans, in both orders.
+  std::set<std::pair<Origin, Source>> PairSources(const ExpressionPtr& left_operand,
+                                                  const ExpressionPtr& right_operand);
+  // Two inequalities between the same columns can confine one to a narrow band around the other.
+  void RecordBands(const ExpressionPtr& condition);
+  void RecordCondition(const ExpressionPtr& condition);
+
+  // group_tracing.cc
+
+  GroupingShape DescribeGrouping(const PlanPtr& input, const std::vector<ExpressionPtr>& groups,
+                                 const std::set<Source>& grouping);
+  // The sources of `group`. A result of an aggregate or a window with many values separates the rows as the
+  // groups that it was computed from do.
+  Sources ExpandSummaries(const PlanPtr& input, const ExpressionPtr& group);
+  // Finds the hidden columns that `groups` separate by labels of releasable tables, and adds the protected
+  // ones to `grouping`.
+  std::map<Source, GroupSize> TraceLabels(const PlanPtr& input, const std::vector<ExpressionPtr>& groups,
+                                          std::set<Source>& grouping);
+  // The author of a number chooses its unit, so no width makes a bucket of it coarse.
+  bool HasManyLabels(const PlanPtr& input, const ExpressionPtr& group, const Origin& label,
+                     const Resolution& resolution) const;
+  // Whether the row number `number` and the other sources of `grouping` can tell all rows apart.
+  bool NumbersAllRows(const Origin& number, std::set<Source> grouping);
+  IdentifiedScans IdentifyScans(const PlanPtr& input, const std::vector<ExpressionPtr>& groups);
+  // The scans of which `call` reads one row, because conditions fix their unique key.
+  std::set<ColumnId> ListSingleRowScans(const AggregateCall& call, std::set<Source> grouping);
+  // Whether conditions, groups and the operands of `call` can confine a group to a few rows of the scan of
+  // `value`.
+  bool CanSelectFewRows(const AggregateCall& call, const Sources& group_sources, const Origin& value);
+  // How many rows of the scan of `value` remain per value of another scan's grouping column.
+  GroupSize EstimateJoinedGroupSize(const IdentifiedScans& scans, const Origin& value) const;
+  bool HasHiddenCause(const IdentifiedScans& scans) const;
+  // An exact function of a protected column is a bucket if it has few results.
+  Sources TraceGroup(const PlanPtr& input, const ExpressionPtr& group);
+
+  // aggregate_tracing.cc
+
+  // `sources` after grouping: those of other scans than `scans` get `summary_use`, or vanish if they select.
+  static Sources SummarizeSources(const Sources& sources, const IdentifiedScans& scans,
+                                  SourceUse summary_use);
+  // The protected values in the first argument of `call`. Coarse ones count only if the outputs together are
+  // exact.
+  Sources TraceProtectedValues(const AggregateCall& call);
+  // The values of single rows that `call` returns, or that its groups are too small to hide.
+  Sources TracePickedValues(const AggregateCall& call, const IdentifiedScans& scans);
+  // That of the most exact column with many values among `sources`.
+  Resolution MergeExactResolutions(const Sources& sources) const;
+  void AddSummary(ColumnId column, const Resolution& resolution, const Sources& group_sources,
+                  Sources& sources);
+  void AddRowNumber(ColumnId column, const Resolution& resolution, const std::set<Source>& partition,
+                    Sources& sources);
+  // Adds to `sources` how the result `column` of `call` tells its groups apart.
+  void TraceSummary(const AggregateCall& call, ColumnId column, const IdentifiedScans& scans,
+                    Sources& sources);
+  // That of a count, or of a sum that counts each row with a weight.
+  Resolution GetCountResolution(const AggregateCall& call);
+  Sources TraceCall(const AggregateCall& call, ColumnId column, const IdentifiedScans& scans);
+  bool CountsRows(const AggregateCall& call);
+  std::set<Source> TraceAggregate(const PlanPtr& plan, const Aggregate& aggregate);
+
+  // window_tracing.cc
+
+  // The columns with many values by which `window` itself is partitioned.
+  std::set<Source> ListPartitionKeys(const Window& window);
+  // The buckets that make the result of `call` over a moving frame coarse.
+  Resolution GetWindowResolution(const WindowCall& window_call, const PlanColumn& column);
+  // A result over a moving frame tells all rows apart, unless it is shown to be coarser.
+  void TraceMovingCall(const PlanPtr& plan, const WindowCall& window_call, const PlanColumn& column);
+  void TraceWindow(const PlanPtr& plan, const Window& window);
+
+  SourceGraph graph_;
+  const LineageOptions& options_;
+  JoinLinks links_;
+  FactorTracer factors_;
+  std::map<ColumnId, Sources> sources_;
+  std::map<ExpressionPtr, Sources> expression_sources_;  // expressions share their arguments
+  // A row number's partition columns with many values.
+  std::map<Origin, std::set<Source>> numbered_partitions_;
+  std::set<Origin> running_totals_;                      // the row numbers that need not count from 1
+  std::map<Origin, std::set<ColumnId>> numbered_scans_;  // by row number without partitions
+  std::map<PlanPtr, Sources> row_groups_;                // of the nodes whose rows are groups of several rows
+  std::map<Origin, Sources> summarized_groups_;          // by summary
+  std::map<ColumnId, PlanColumn> counts_;                // of the rows of a group
+  Substitution count_functions_;                         // the columns that one of `counts_` determines
+  // By each of those: the arguments of its aggregate's calls.
+  std::map<ColumnId, std::map<ColumnId, Sources>> counted_values_;
+  std::set<std::pair<Origin, Source>> compared_sources_;  // by an inequality
+  std::set<Source> fixed_sources_;                        // equal to a constant
+  Sources selectors_;  // of all conditions, and of the orders of limits and windows
+};
+
+}  // namespace tercet::lineage
