@@ -14,6 +14,7 @@
 #include "cli/commands.h"
 #include "cli/help.h"
 #include "common/error.h"
+#include "common/system_memory.h"
 #include "common/text_table.h"
 #include "server/coordinator/query_inputs.h"
 #include "server/plans/explanation.h"
@@ -47,6 +48,12 @@ void RaiseOpenFileLimit() {
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// DuckDB 1.5.1 reads the control group's files whenever it opens a database, and aborts if it cannot open
+// them, as at the descriptor limit. It skips them if this variable states the memory.
+void DeclareMemoryToDuckDb() {
+  setenv("SLURM_MEM_PER_NODE", (std::to_string(GetMemoryLimitBytes() >> 20) + "M").c_str(), /*replace=*/0);
 }
 
 int ReportError(const std::exception& error, int exit_code) {
@@ -92,6 +99,7 @@ int main(int argument_count, char** arguments) {
   // The library's default configuration file is in the directory where it was built.
   if (secure_getenv("OPENSSL_CONF") == nullptr) OPENSSL_init_crypto(OPENSSL_INIT_NO_LOAD_CONFIG, nullptr);
   tercet::RaiseOpenFileLimit();
+  tercet::DeclareMemoryToDuckDb();
   std::signal(SIGXFSZ, SIG_IGN);  // a file size limit fails the write, as a full disk does
   if (argument_count == 2 && arguments[1] == tercet::kIsolatedCallArgument) {
     return tercet::ServeIsolatedCall({tercet::kScreenQuery, tercet::kListQueryTables, tercet::kExplainQuery,

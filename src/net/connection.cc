@@ -16,6 +16,11 @@ namespace tercet {
 namespace {
 
 constexpr std::chrono::seconds kHandshakeTimeout(20);
+constexpr int kMaxSilentIntervalCount = 6;
+
+// Its frames have the call ID 0, which no call has.
+constexpr MessageType kHeartbeat{
+    .name = "transport.heartbeat", .sender_roles = {}, .request_class = EgressClass::kControl};
 
 // The type of errors about requests that reach no handler.
 constexpr MessageType kRejection{
@@ -53,7 +58,8 @@ Connection::Connection(std::shared_ptr<ConnectionContext> context, asio::ip::tcp
       socket_(std::move(socket)),
       strand_(socket_.get_executor()),
       resolver_(strand_),
-      handshake_timer_(strand_) {}
+      handshake_timer_(strand_),
+      heartbeat_timer_(strand_) {}
 
 // Lifetime.
 
@@ -85,6 +91,7 @@ void Connection::Close(const std::string& cause) {
   CloseSocket(socket_);
   resolver_.cancel();
   handshake_timer_.cancel();
+  heartbeat_timer_.cancel();
   write_queue_.clear();
   while (!pending_calls_.empty()) CompleteCall(pending_calls_.begin()->first, MakeError(cause));
 }
@@ -160,6 +167,26 @@ void Connection::StartTransfer(Peer peer) {
   is_writing_ = true;
   SpawnCoroutine(WriteFrames());
   SpawnCoroutine(ReadFrames());
+  SpawnCoroutine(ExchangeHeartbeats());
+}
+
+// TCP's own timeouts end at a proxy, which acknowledges what it no longer forwards. Counting intervals, not
+// time, keeps a process that was paused from blaming its peers.
+asio::awaitable<void> Connection::ExchangeHeartbeats() {
+  const std::chrono::milliseconds interval = context_->options.heartbeat_interval;
+  uint64_t received_byte_count = 0;
+  for (int silent_count = 0; silent_count < kMaxSilentIntervalCount;) {
+    if (is_closed_) co_return;
+    heartbeat_timer_.expires_after(interval);
+    co_await heartbeat_timer_.async_wait(asio::use_awaitable);
+    if (is_closed_) co_return;
+    if (!std::exchange(has_written_, false) && !is_writing_)
+      EnqueueFrame(
+          EncodeFrame(stream_->IsServer() ? FrameKind::kResponse : FrameKind::kOneWay, kHeartbeat, {}));
+    const uint64_t previous_count = std::exchange(received_byte_count, stream_->CountReceivedBytes());
+    silent_count = received_byte_count == previous_count ? silent_count + 1 : 0;
+  }
+  Close(fmt::format("the peer has sent nothing for {} ms", (kMaxSilentIntervalCount * interval).count()));
 }
 
 // Calls.
@@ -221,6 +248,7 @@ asio::awaitable<void> Connection::WriteFrames() {
       const std::string head = std::string(ViewBytes(frame.prefix)) + frame.name_and_header;
       co_await stream_->Write(head);
       co_await stream_->Write(frame.message.payload.GetBytes());
+      has_written_ |= frame.prefix.call_id != 0;
       if (frame.prefix.kind == FrameKind::kOneWay) CompleteCall(frame.prefix.call_id, nullptr);
     }
     if (write_queue_.empty()) co_await stream_->Flush();
@@ -266,6 +294,7 @@ asio::awaitable<void> Connection::ReadFrames() {
       co_await stream_->ReadExactly({storage.get(), prefix.payload_bytes});
       message.payload = Payload({storage.get(), prefix.payload_bytes}, storage);
     }
+    if (prefix.call_id == 0) continue;
     if (is_request) {
       HandleRequest(prefix, name_and_header.substr(0, prefix.name_bytes), std::move(message));
     } else if (prefix.kind == FrameKind::kError) {

@@ -73,6 +73,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void StartHandshakeTimer();
   asio::awaitable<Peer> Authenticate(TlsStream::Side side);
   void StartTransfer(Peer peer);
+  asio::awaitable<void> ExchangeHeartbeats();
 
   void RegisterCall(uint64_t call_id, const Responder& completion, const CallOptions& options);
   void CompleteCall(uint64_t call_id, std::exception_ptr error, Message response = {});
@@ -92,6 +93,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const asio::any_io_executor strand_;
   asio::ip::tcp::resolver resolver_;
   asio::steady_timer handshake_timer_;
+  asio::steady_timer heartbeat_timer_;
   std::optional<TlsStream> stream_;
   std::string description_;   // of the other end, for error messages
   std::optional<Peer> peer_;  // set once, after the handshake
@@ -100,6 +102,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::deque<OutgoingFrame> write_queue_;
   uint64_t last_call_id_ = 0;
   bool is_writing_ = false;
+  bool has_written_ = false;  // in this heartbeat interval
 
   // Nothing is posted once is_closed_ is set, so the I/O threads run out of work when all connections close.
   std::mutex close_mutex_;

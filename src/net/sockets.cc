@@ -55,9 +55,13 @@ asio::awaitable<void> AcceptSockets(tcp::acceptor& acceptor,
     tcp::socket socket(make_executor());
     co_await acceptor.async_accept(socket, asio::redirect_error(asio::use_awaitable, error));
     if (!acceptor.is_open()) break;
-    if (!error) {
-      serve(std::move(socket));
-      continue;
+    try {
+      if (!error) {
+        serve(std::move(socket));
+        continue;
+      }
+    } catch (const std::bad_alloc&) {
+      error = std::make_error_code(std::errc::not_enough_memory);
     }
     spdlog::warn("event=accept_failed cause={:?}", error.message());
     asio::steady_timer timer(acceptor.get_executor(), kAcceptRetryDelay);

@@ -43,6 +43,8 @@ class TlsStream {
   // For protocols in which the peer reads up to the end of the stream.
   asio::awaitable<void> SendClosingAlert();
 
+  // Includes the bytes of an incomplete read.
+  uint64_t CountReceivedBytes() const { return BIO_number_read(SSL_get_rbio(ssl_.get())); }
   bool IsServer() const { return SSL_is_server(ssl_.get()) == 1; }
 
  private:

@@ -68,8 +68,12 @@ class Transport::Implementation {
       acceptor_ = OpenAcceptor(MakeStrand(), context_->options.listen_address);
       listen_address_ = FormatEndpoint(acceptor_->local_endpoint());
     }
-    for (size_t index = 0; index < context_->options.thread_count; ++index) {
-      io_threads_.emplace_back(RunIoThread, std::ref(context_->io_context));
+    try {
+      for (size_t index = 0; index < context_->options.thread_count; ++index)
+        io_threads_.emplace_back(RunIoThread, std::ref(context_->io_context));
+    } catch (...) {
+      work_guard_.reset();  // so that the threads that have started can be joined
+      throw;
     }
   }
 

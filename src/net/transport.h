@@ -35,6 +35,8 @@ struct TransportOptions {
   std::filesystem::path ledger_file;           // empty: in memory only
   EgressTap tap;
   std::string tcp_congestion_control;  // empty: the system's
+  // A connection closes after six intervals in which it has received nothing.
+  std::chrono::milliseconds heartbeat_interval{5000};
 };
 
 // Load the credentials, and throw UserError if they disagree with `config` or `federation`.

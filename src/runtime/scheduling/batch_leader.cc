@@ -192,10 +192,12 @@ void BatchLeader::ObserveRun(TaskIndex index, RuntimeClock::time_point now) {
   std::string failed_organization;
   for (const std::string& organization : std::views::keys(run.participants)) {
     const Participation* participation = FindParticipation(organization, index);
-    if (participation == nullptr || participation->state <= RunState::kDone) continue;
+    // A run that waits for a silent supplier would hold the parties' memory until it returns.
+    const bool is_silent = FindReport(organization) == nullptr;
+    if (!is_silent && (participation == nullptr || participation->state <= RunState::kDone)) continue;
     if (have_parties_inputs && graph_->FindParty(organization) == kNoParty) continue;
     failed_organization = organization;
-    task.has_internal_error |= IsFatal(participation->state);
+    task.has_internal_error |= !is_silent && IsFatal(participation->state);
   }
 
   const AttemptId attempt = run.IsRepair() ? task.directive.attempt : run.id;

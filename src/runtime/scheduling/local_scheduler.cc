@@ -191,7 +191,7 @@ bool LocalScheduler::CanAdmitRun(TaskIndex index, const LiveWorker& worker) cons
 
 bool LocalScheduler::IsSlow(TaskIndex index, RuntimeClock::time_point now) const {
   const Task& task = tasks_[index];
-  if (task.runs.size() != 1 || task.IsDone() || statistics_.empty()) return false;
+  if (task.runs.size() != 1 || task.IsDone()) return false;
   const LocalTask& definition = job_->GetTasks()[index];
   const RuntimeClock::duration duration = now - task.runs[0].start_time;
   const KindStatistics* statistics = FindValue(statistics_, definition.kind);

@@ -145,7 +145,7 @@ std::optional<PackedAnswer> Answers::OpenOutput(const LoggedBatch& batch, size_t
     try {
       SharedOutput output =
           CallMethod(context_.transport, context_.GetCoordinatorEndpoint(name), kReleaseOutput,
-                     {batch.record->batch_id, query}, {kOutputTimeout, context_.stop_token});
+                     {batch.record->batch_id, query}, {.stop_token = context_.stop_token});
       shares[party] = DeserializeShares(output.shares.bytes);
       if (party == 0) columns = std::move(output.columns);
     } catch (const EnvironmentError& error) {

@@ -166,7 +166,7 @@ SharedOutput OutputShares::LoadCommittedOutput(const LoggedBatch& batch, size_t 
   const auto fetch_component = [&](int offset) {
     const std::string& party = context_.federation.computing_parties[(*party_ + offset) % 3];
     return CallMethod(context_.transport, context_.GetCoordinatorEndpoint(party), kRepairOutput,
-                      {batch.record->batch_id, query}, {kOutputTimeout, context_.stop_token});
+                      {batch.record->batch_id, query}, {.stop_token = context_.stop_token});
   };
   const SharedOutput from_previous = fetch_component(2);
   const SharedOutput from_next = fetch_component(1);

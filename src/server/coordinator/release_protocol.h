@@ -21,7 +21,6 @@ struct SharedOutput {
 void to_json(nlohmann::json& json, const SharedOutput& output);
 void from_json(const nlohmann::json& json, SharedOutput& output);
 
-inline constexpr std::chrono::seconds kOutputTimeout{30};
 inline constexpr size_t kMaxConcurrentOutputs = 32;  // being confirmed, opened or repaired
 
 // The egress label of kRepairOutput. That of kReleaseOutput is the query's name.
@@ -32,6 +31,8 @@ struct OutputRequest {
   size_t query = 0;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputRequest, batch_id, query)
+
+// Neither call has a timeout, since its duration depends on the link. It fails with a silent connection.
 
 // From the recipient to a computing party, for all of its shares. UserError means that they are lost for
 // good.
