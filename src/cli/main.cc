@@ -12,6 +12,7 @@
 #include <system_error>
 
 #include "cli/commands.h"
+#include "cli/decimal_options.h"
 #include "cli/help.h"
 #include "common/error.h"
 #include "common/system_memory.h"
@@ -21,6 +22,7 @@
 #include "server/plans/query_screen.h"
 #include "server/postgres/parameter_types.h"
 #include "server/postgres/system_catalog.h"
+#include "server/sql/template_meaning.h"
 
 namespace tercet {
 namespace {
@@ -67,6 +69,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   app.require_subcommand(1);
   AddCommands(app);
   CompleteHelp(app);
+  ReadIntegersAsDecimal(app);
   try {
     app.parse(argument_count, arguments);
     if (!std::cout.flush()) throw EnvironmentError("cannot write to standard output, which is incomplete");
@@ -102,10 +105,10 @@ int main(int argument_count, char** arguments) {
   tercet::DeclareMemoryToDuckDb();
   std::signal(SIGXFSZ, SIG_IGN);  // a file size limit fails the write, as a full disk does
   if (argument_count == 2 && arguments[1] == tercet::kIsolatedCallArgument) {
-    return tercet::ServeIsolatedCall({tercet::kScreenQuery, tercet::kListQueryTables, tercet::kExplainQuery,
-                                      tercet::postgres::kRunLocalQuery,
-                                      tercet::postgres::kDescribeFederationQuery,
-                                      tercet::postgres::kInferParameterTypes});
+    return tercet::ServeIsolatedCall(
+        {tercet::kScreenQuery, tercet::kListQueryTables, tercet::kCompareBoundPlans, tercet::kExplainQuery,
+         tercet::postgres::kRunLocalQuery, tercet::postgres::kDescribeFederationQuery,
+         tercet::postgres::kInferParameterTypes});
   }
   tercet::EnableIsolatedCalls();
   return tercet::RunCommandLine(argument_count, arguments);

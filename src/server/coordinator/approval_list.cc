@@ -5,9 +5,11 @@
 #include <algorithm>
 
 #include "common/crypto.h"
+#include "compiler/search/trial.h"
 #include "log/batch_names.h"
 #include "server/sql/query_identity.h"
 #include "server/sql/sql_tokens.h"
+#include "server/sql/template_meaning.h"
 #include "server/sql/template_parser.h"
 
 namespace tercet {
@@ -112,15 +114,34 @@ std::map<InfoKey, ApprovalInfo> ListRequests(const CoordinatorContext& context, 
   return infos;
 }
 
-// Of `sql` for this organization, and in force.
-size_t CountApprovals(const CoordinatorContext& context, const std::string& sql) {
-  const std::string sql_hash = ComputeSha256Hex(sql);
+bool PermitsArguments(const QueryTemplate& query_template, const QueryArguments& arguments) {
+  return !CatchRefusal([&] { query_template.SelectArguments(arguments); });
+}
+
+// One way to submit a statement.
+struct Submission {
+  std::string sql;
+  QueryArguments arguments;
+  bool has_valid_arguments = true;  // under the declarations in `sql`
+};
+
+// The owners whose approvals permit `submission` now, and then those that have any approval of its text.
+std::tuple<size_t, bool, size_t> RankSubmission(const CoordinatorContext& context,
+                                                const Submission& submission) {
+  const std::string sql_hash = submission.arguments.empty() ? ComputeSha256Hex(submission.sql)
+                                                            : ParseTemplate(submission.sql)->ComputeId();
   return context.log.ReadState([&](const LogState& state) {
-    return std::ranges::count_if(context.federation.organizations, [&](const auto& organization) {
-      const Approval* approval = state.GetApprovals().FindApproval(
-          organization.first, sql_hash, context.organization, context.federation.policy_hash);
-      return approval != nullptr && !approval->IsExpiredAt(std::time(nullptr));
-    });
+    size_t permitting_count = 0;
+    size_t known_count = 0;
+    for (const auto& [owner, organization] : context.federation.organizations) {
+      const Approval* approval = state.GetApprovals().FindApproval(owner, sql_hash, context.organization,
+                                                                   context.federation.policy_hash);
+      known_count += state.GetApprovals().HasApproval(owner, sql_hash, context.organization);
+      permitting_count += approval != nullptr && !approval->IsExpiredAt(std::time(nullptr)) &&
+                          (!approval->query.query_template ||
+                           PermitsArguments(*approval->query.query_template, submission.arguments));
+    }
+    return std::tuple(permitting_count, known_count > 0 && submission.has_valid_arguments, known_count);
   });
 }
 
@@ -147,6 +168,21 @@ std::vector<std::string> ListApprovedTemplates(const CoordinatorContext& context
     }
     return std::vector(texts.begin(), texts.end());
   });
+}
+
+std::vector<Submission> ListTemplateSubmissions(const CoordinatorContext& context,
+                                                const std::string& statement) {
+  std::vector<Submission> submissions;
+  for (const std::string& sql : ListApprovedTemplates(context)) {
+    const std::optional<QueryTemplate> query_template = ParseTemplate(sql);
+    const auto arguments = query_template ? MatchTemplate(*query_template, statement) : std::nullopt;
+    if (!arguments) continue;
+    const bool is_permitted = PermitsArguments(*query_template, *arguments);
+    if (!is_permitted ||
+        HasMeaningOfTemplate(context.federation, statement, query_template->BindArguments(*arguments)))
+      submissions.push_back({sql, *arguments, is_permitted});
+  }
+  return submissions;
 }
 
 }  // namespace
@@ -214,29 +250,24 @@ BatchRequest MatchApprovedQuery(const CoordinatorContext& context, BatchRequest 
   context.log.CatchUp(kLogTimeout);
   QueryText& query = request.queries.at(0);
   const std::string normalized = NormalizeSql(query.sql);
-  if (const std::optional<LoggedBatch> batch = context.FindBatch(context.ResolveBatchId(request.batch_id))) {
-    const BatchQuery& logged_query = batch->record->queries.at(0);
-    if (CanonicalizeSql(logged_query.sql) == CanonicalizeSql(normalized)) {
-      query = {logged_query.name, logged_query.sql};
-      return request;
-    }
-  }
-  const size_t approval_count = CountApprovals(context, normalized);
-  if (CountApprovals(context, query.sql) > approval_count) return request;
-  query.sql = normalized;
-  if (approval_count > 0) return request;
-  if (std::optional<std::string> layout = FindApprovedLayout(context, normalized)) {
-    query.sql = std::move(*layout);
+  const std::optional<LoggedBatch> batch = context.FindBatch(context.ResolveBatchId(request.batch_id));
+  const BatchQuery* logged_query = batch ? &batch->record->queries.at(0) : nullptr;
+  if (batch && CanonicalizeSql(logged_query->sql) == CanonicalizeSql(normalized)) {
+    query = {logged_query->name, logged_query->sql};
     return request;
   }
-  for (const std::string& sql : ListApprovedTemplates(context)) {
-    const std::optional<QueryTemplate> query_template = ParseTemplate(sql);
-    if (auto arguments = query_template ? MatchTemplate(*query_template, normalized) : std::nullopt) {
-      query.sql = sql;
-      request.arguments = std::move(*arguments);
-      break;
-    }
-  }
+  // The first of the highest rank wins.
+  std::vector<Submission> submissions = {{normalized}, {query.sql}};
+  if (std::optional<std::string> layout = FindApprovedLayout(context, normalized))
+    submissions.push_back({*layout});
+  std::ranges::move(ListTemplateSubmissions(context, normalized), std::back_inserter(submissions));
+  const Submission& best = *std::ranges::max_element(submissions, {}, [&](const Submission& submission) {
+    const bool is_logged = batch && !submission.arguments.empty() &&
+                           ParseTemplate(submission.sql)->ComputeId() == logged_query->template_id;
+    return std::pair(is_logged, RankSubmission(context, submission));
+  });
+  query.sql = best.sql;
+  request.arguments = best.arguments;
   return request;
 }
 

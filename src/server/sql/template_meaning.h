@@ -1,0 +1,19 @@
+// Whether a statement with literals asks what a template of the same form does. A parameter is a cast, which
+// can change an expression: `code = '007'` under an INTEGER, `n // 2` under a DECIMAL, or `ORDER BY 2`.
+#pragma once
+
+#include <string>
+
+#include "catalog/federation.h"
+#include "server/isolation/isolated_call.h"
+
+namespace tercet {
+
+extern const IsolatedFunction kCompareBoundPlans;
+
+// True if both bind to the same plan apart from the types of constants and the casts that change no value, or
+// if `statement` does not bind and so has no meaning of its own. Binds both in a child process.
+bool HasMeaningOfTemplate(const Federation& federation, const std::string& statement,
+                          const std::string& bound_template);
+
+}  // namespace tercet
