@@ -68,10 +68,31 @@ ExpressionPtr SimplifyNot(const ExpressionPtr& expression) {
   return negation == Function::kNone ? expression : MakeSimplified(negation, operand->arguments);
 }
 
+// CAST(date AS TIMESTAMP) compared with a constant, as a comparison of dates, which cannot overflow. Null for
+// another `comparison`.
+ExpressionPtr CompareAsDates(const ExpressionPtr& comparison) {
+  const ExpressionPtr& cast = comparison->arguments[0];
+  const auto* time = std::get_if<BigInt>(&comparison->arguments[1]->value);
+  if (cast->kind != ExpressionKind::kCast || cast->function == Function::kTry ||
+      cast->type.kind != TypeKind::kTimestamp || cast->arguments.front()->type.kind != TypeKind::kDate ||
+      time == nullptr || GetBitLength(abs(*time)) > 62)
+    return nullptr;
+  const ExpressionPtr& date = cast->arguments.front();
+  const bool is_midnight = *time % kMicrosecondsPerDay == 0;
+  if (!is_midnight && !IsOrderComparison(comparison)) return nullptr;
+  const BigInt day = *time / kMicrosecondsPerDay - (!is_midnight && *time < 0 ? 1 : 0);
+  const bool is_less = HasProperty(comparison->function, FunctionProperty::kHoldsIfLess);
+  const Function function = is_midnight ? comparison->function
+                            : is_less   ? Function::kLessEqual
+                                        : Function::kGreater;
+  return MakePredicate(function, {date, MakeConstant(day, date->type)});
+}
+
 ExpressionPtr SimplifyComparison(const ExpressionPtr& expression) {
   const ExpressionPtr& left = expression->arguments[0];
   const ExpressionPtr& right = expression->arguments[1];
-  if (IsConstant(left) && !IsConstant(right)) return MirrorComparison(expression);
+  if (IsConstant(left) && !IsConstant(right)) return SimplifyComparison(MirrorComparison(expression));
+  if (ExpressionPtr dates = CompareAsDates(expression)) return dates;
   if (!IsComparableConstant(left) || left->type != right->type) return expression;
   const Function function = expression->function;
   if (left->value == right->value) return MakeBoolean(HasProperty(function, FunctionProperty::kHoldsIfEqual));

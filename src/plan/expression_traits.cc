@@ -121,6 +121,10 @@ bool CanFail(const ExpressionPtr& expression) {
   if (IsCallOf(expression, {Function::kTry})) return false;
   if (std::ranges::any_of(expression->arguments, CanFail)) return true;
   if (expression->kind == ExpressionKind::kCast) return CanCastFail(expression);
+  // A unit that is read from a column can be unknown.
+  if (IsCallOf(expression,
+               {Function::kDatePart, Function::kDateTrunc, Function::kDateDiff, Function::kDateSub}))
+    return !IsConstant(expression->arguments.front());
   return expression->kind == ExpressionKind::kFunction &&
          !HasProperty(expression->function, FunctionProperty::kCannotFail);
 }

@@ -1,6 +1,7 @@
 #include "compiler/passes/aggregate_algebra.h"
 
 #include "plan/analysis/dependency_graph.h"
+#include "plan/analysis/overflow.h"
 #include "plan/canonical_plan.h"
 #include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
@@ -160,11 +161,11 @@ const PlanColumn& GetCallColumn(const PlanPtr& plan, size_t call_index) {
   return plan->columns[std::get<Aggregate>(plan->op).groups.size() + call_index];
 }
 
-void ExtractFilter(AggregateCall& call) {
+void ExtractFilter(AggregateCall& call, const PlanPtr& input, PlanAnalyzer& analyzer) {
   const ExpressionPtr argument = call.arguments.front();
   const std::vector<ExpressionPtr>& operands = argument->arguments;
   if (argument->kind != ExpressionKind::kCase || operands.size() != 3 || !IsNullConstant(operands[2]) ||
-      CanFail(argument))
+      CanFail(argument) || CanRaiseError(operands[1], input, analyzer))
     return;
   call.filter = call.filter ? MakeConjunction({call.filter, operands[0]}) : operands[0];
   call.arguments.front() = operands[1];

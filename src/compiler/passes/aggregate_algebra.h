@@ -32,8 +32,9 @@ ExpressionPtr MakeInteger(const BigInt& value, const SqlType& type = kBigintType
 ExpressionPtr MakeReal(double value);
 // `value` where `filter`, which may be null, holds, and NULL elsewhere.
 ExpressionPtr ApplyFilter(const ExpressionPtr& value, const ExpressionPtr& filter);
-// Moves the condition of a first argument CASE WHEN condition THEN value END into the FILTER.
-void ExtractFilter(AggregateCall& call);
+// Moves the condition of a first argument CASE WHEN condition THEN value END into the FILTER, unless
+// `value` can raise an error in a row of `input`: a FILTER does not guard the argument.
+void ExtractFilter(AggregateCall& call, const PlanPtr& input, PlanAnalyzer& analyzer);
 // Exact unless `type` is DOUBLE, and then not limited by the precision of the operands' types.
 ExpressionPtr MakeProduct(const ExpressionPtr& left, const ExpressionPtr& right, const SqlType& type);
 // From left to right.

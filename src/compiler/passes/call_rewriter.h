@@ -26,6 +26,7 @@ class CallRewriter {
   static PlanPtr RewriteCalls(const PlanPtr& plan, PassContext& context, const Rewrite& rewrite);
 
   const PlanPtr& GetNode() const { return plan_; }
+  PlanAnalyzer& GetAnalyzer() const { return context_.analyzer; }
   bool IsWindow() const { return plan_->GetIf<Window>() != nullptr; }
   // Of the call that is being rewritten.
   bool IsRoundingSensitive() const { return sensitive_columns_.contains(output_); }

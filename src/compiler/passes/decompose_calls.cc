@@ -112,7 +112,8 @@ ExpressionPtr DecomposeCall(AggregateCall call, const SqlType& type, CallRewrite
   if (HasProperty(call.function, FunctionProperty::kDependsOnRowOrder))
     return DecomposeOrderedCall(call, rewriter);
   if (HasProperty(call.function, FunctionProperty::kIgnoresDuplicates)) call.is_distinct = false;
-  if (call.is_distinct && call.arguments.size() == 1) ExtractFilter(call);
+  if (call.is_distinct && call.arguments.size() == 1)
+    ExtractFilter(call, rewriter.GetNode()->inputs.front(), rewriter.GetAnalyzer());
   // RemoveDistinct has cheaper methods for the other calls of an Aggregate.
   if (call.is_distinct && (rewriter.IsWindow() || IsMoment(call) || call.function == Function::kMad))
     KeepFirstOccurrences(call, rewriter);

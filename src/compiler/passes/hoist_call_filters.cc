@@ -30,11 +30,11 @@ bool RejectsEmptyGroup(const ExpressionPtr& having, const PlanPtr& plan) {
 PlanPtr HoistCommonConjuncts(const PlanPtr& plan, PassContext& context) {
   Aggregate aggregate = *plan->GetIf<Aggregate>();
   if (aggregate.calls.empty() || std::ranges::any_of(GetExpressions(aggregate), CanFail)) return plan;
+  const PlanPtr& input = plan->inputs.front();
   for (AggregateCall& call : aggregate.calls) {
     const bool ignores_nulls = ToMeasure(call) || IsCount(call) || call.function == Function::kAvg;
-    if (ignores_nulls && call.arguments.size() == 1) ExtractFilter(call);
+    if (ignores_nulls && call.arguments.size() == 1) ExtractFilter(call, input, context.analyzer);
   }
-  const PlanPtr& input = plan->inputs.front();
   std::vector<ExpressionPtr> common = ListFilterConjuncts(aggregate.calls.front());
   std::erase_if(common, [&](const ExpressionPtr& conjunct) {
     const auto has_conjunct = [&](const AggregateCall& call) {

@@ -166,7 +166,7 @@ ExpressionPtr RewriteCall(AggregateCall call, CallRewriter& rewriter, PassContex
   if (rewriter.IsWindow() || call.is_distinct || !context.IsSecret(input) ||
       (!is_sum && call.function != Function::kMin && call.function != Function::kMax))
     return nullptr;
-  ExtractFilter(call);
+  ExtractFilter(call, input, context.analyzer);
   const ExpressionPtr& argument = call.arguments.front();
   Monomial monomial;
   monomial.denominator = MakeCast(MakeInteger(1), kDoubleType);

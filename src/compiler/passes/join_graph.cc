@@ -81,7 +81,7 @@ std::string JoinGraph::DescribePlan(const PlanPtr& plan) const {
 void JoinGraph::Flatten(const PlanPtr& plan) {
   const auto* filter = plan->GetIf<Filter>();
   const auto* join = plan->GetIf<Join>();
-  if (filter != nullptr && !MustFollowJoins(filter->predicate, plan->inputs.front(), context_.analyzer)) {
+  if (filter != nullptr && !CanRaiseError(filter->predicate, plan->inputs.front(), context_.analyzer)) {
     Flatten(plan->inputs[0]);
     AddConjuncts(filter->predicate);
   } else if (join == nullptr || join->type == JoinType::kFull) {
@@ -101,7 +101,7 @@ void JoinGraph::FlattenInput(const PlanPtr& input, const ExpressionPtr& conditio
   const auto can_fail_on_input = [&](const ExpressionPtr& conjunct) {
     return std::ranges::any_of(conjunct->arguments, [&](const ExpressionPtr& operand) {
       return !GetColumns(operand).empty() && ReadsOnly(operand, GetColumns(input)) &&
-             MustFollowJoins(operand, input, context_.analyzer);
+             CanRaiseError(operand, input, context_.analyzer);
     });
   };
   if (input->GetIf<Join>() != nullptr &&

@@ -11,6 +11,7 @@
 #include "compiler/passes/bound_needed_ranks.h"
 #include "compiler/passes/break_window_ties.h"
 #include "compiler/passes/check_cube_roots.h"
+#include "compiler/passes/clamp_date_keys.h"
 #include "compiler/passes/compare_extremes_per_row.h"
 #include "compiler/passes/compare_quotients.h"
 #include "compiler/passes/compare_with_quantiles.h"
@@ -132,6 +133,7 @@ constexpr std::array kPasses = {
     kSimplifyJoins,
     Pass{"compare_with_quantiles", CompareWithQuantiles},
     kPrune,
+    Pass{"clamp_date_keys", ClampDateKeys},
     // Place. From here on it is settled which operators are secret.
     kReorderJoins,
     Pass{"unnest_lookups", UnnestLookups, PassKind::kHeuristic, kPlacement},

@@ -52,7 +52,7 @@ class CallSimplifier {
  private:
   ExpressionPtr SimplifyCall(AggregateCall call, const PlanColumn& column) {
     if (!IsExactType(column.type) && column.type != kVarcharType) return nullptr;
-    if (call.arguments.size() == 1) ExtractFilter(call);
+    if (call.arguments.size() == 1) ExtractFilter(call, input_, analyzer_);
     if (SelectsOneValue(call)) {
       if (ExpressionPtr value = call.filter ? SimplifyOnlyValue(call) : SimplifyDependentValue(call))
         return value;

@@ -6,6 +6,7 @@
 
 #include "plan/analysis/expression_bounds.h"
 #include "plan/analysis/function_ranges.h"
+#include "plan/analysis/source_bounds.h"
 #include "plan/expression_traits.h"
 
 namespace tercet {
@@ -88,17 +89,11 @@ bool CanOperationOverflow(const ExpressionPtr& call, const BoundsGetter& get_bou
   return !range || !limits.Contains(*range);
 }
 
-bool CanOverflow(const ExpressionPtr& expression, const BoundsGetter& get_bounds,
-                 bool counts_distant_dates = true) {
-  const auto can_overflow = [&](const ExpressionPtr& argument) {
-    return CanOverflow(argument, get_bounds, counts_distant_dates);
-  };
-  if (IsCallOf(expression, {Function::kTry})) return false;
-  if (std::ranges::any_of(expression->arguments, can_overflow)) return true;
-  // A difference of timestamps also fails for an infinite one.
-  if (!counts_distant_dates && IsTimeArithmetic(expression) && expression->type.name != "INTERVAL")
-    return false;
-  return CanOperationOverflow(expression, get_bounds);
+bool CanOverflow(const ExpressionPtr& expression, const BoundsGetter& get_bounds) {
+  const auto can_overflow = [&](const ExpressionPtr& argument) { return CanOverflow(argument, get_bounds); };
+  return !IsCallOf(expression, {Function::kTry}) &&
+         (std::ranges::any_of(expression->arguments, can_overflow) ||
+          CanOperationOverflow(expression, get_bounds));
 }
 
 BoundsGetter MakeBoundsGetter(const BoundsByColumn& columns, PublicDatabase& database) {
@@ -123,17 +118,16 @@ bool CanRaiseError(const ExpressionPtr& expression, const BoundsByColumn& column
 }
 
 bool CanRaiseError(const ExpressionPtr& expression, const PlanPtr& input, PlanAnalyzer& analyzer) {
-  return CanRaiseError(expression, analyzer.GetColumnBounds(input), analyzer.GetDatabase());
+  if (CanFail(expression)) return true;
+  return CanOverflow(expression, GetBoundsForAnyRow) &&
+         CanRaiseError(expression, ComputeSourceBounds(input, GetColumns(expression), analyzer),
+                       analyzer.GetDatabase());
 }
 
-bool MustFollowJoins(const ExpressionPtr& expression) {
-  return CanFail(expression) || CanOverflow(expression, GetBoundsForAnyRow, /*counts_distant_dates=*/false);
-}
+bool MustFollowJoins(const ExpressionPtr& expression) { return CanRaiseError(expression); }
 
 bool MustFollowJoins(const ExpressionPtr& expression, const PlanPtr& input, PlanAnalyzer& analyzer) {
-  return CanFail(expression) ||
-         CanOverflow(expression, MakeBoundsGetter(analyzer.GetColumnBounds(input), analyzer.GetDatabase()),
-                     /*counts_distant_dates=*/false);
+  return CanRaiseError(expression, input, analyzer);
 }
 
 ExpressionPtr SuppressErrors(const ExpressionPtr& expression) {
@@ -152,10 +146,10 @@ bool HasWideArithmetic(const ExpressionPtr& expression, const PlanPtr& input, Pl
   const auto is_wide = [&](const ExpressionPtr& argument) {
     return HasWideArithmetic(argument, input, analyzer);
   };
-  return std::ranges::any_of(expression->arguments, is_wide) ||
-         (IsCallOf(expression, {Function::kExactAdd, Function::kExactMultiply}) &&
-          CanOperationOverflow(expression,
-                               MakeBoundsGetter(analyzer.GetColumnBounds(input), analyzer.GetDatabase())));
+  if (std::ranges::any_of(expression->arguments, is_wide)) return true;
+  if (!IsCallOf(expression, {Function::kExactAdd, Function::kExactMultiply})) return false;
+  const BoundsByColumn columns = ComputeSourceBounds(input, GetColumns(expression), analyzer);
+  return CanOperationOverflow(expression, MakeBoundsGetter(columns, analyzer.GetDatabase()));
 }
 
 }  // namespace tercet

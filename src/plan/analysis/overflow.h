@@ -9,16 +9,14 @@ namespace tercet {
 inline constexpr size_t kMaxSummandBitWidth = 86;
 
 // True if DuckDB can raise an error in `expression`: CanFail holds, or an operation can overflow. Operations
-// under TRY do not count. The columns have any values of their types, the bounds `columns`, or those of
-// `input`.
+// under TRY do not count. The columns have any values of their types, the bounds `columns`, or those of any
+// row in or below `input` (source_bounds.h). A rewrite may evaluate `expression` on rows that a guard, a
+// filter or a join removes only if this is false.
 bool CanRaiseError(const ExpressionPtr& expression);
 bool CanRaiseError(const ExpressionPtr& expression, const BoundsByColumn& columns, PublicDatabase& database);
 bool CanRaiseError(const ExpressionPtr& expression, const PlanPtr& input, PlanAnalyzer& analyzer);
 
-// True if the filter or join key `expression` must not move below the operators of `input` that remove rows.
-// This is CanRaiseError, except for finite dates beyond 100,000 years. A date without `ranges` would
-// otherwise keep its filters and lookups from the owners, at hundreds of times the bytes
-// (journal/deferred_overflows.md).
+// The same test, for a filter.
 bool MustFollowJoins(const ExpressionPtr& expression);
 bool MustFollowJoins(const ExpressionPtr& expression, const PlanPtr& input, PlanAnalyzer& analyzer);
 

@@ -54,7 +54,7 @@ TEST_F(PropertiesTest, ListsThePeriodsOfABoundedDate) {
   EXPECT_EQ(count_values("year(d)", "d BETWEEN '2024-01-01' AND '2025-12-31'"), 2);
   EXPECT_EQ(count_values("date_trunc('quarter', d)::DATE", "year(d) IN (2024, 2025)"), 8);
   EXPECT_EQ(
-      count_values("strftime(d, '%Y-%m')", "d > DATE '2025-12-31' - INTERVAL 6 MONTH AND year(d) < 2026"), 7);
+      count_values("strftime(d, '%Y-%m')", "d > DATE '2025-12-31' - INTERVAL 6 MONTH AND year(d) < 2026"), 6);
   EXPECT_EQ(count_values("date_trunc('week', d)", "year(d) = 2025"), 53);
   EXPECT_EQ(count_values("date_trunc('month', d)", "year(d) > 2025"), 0);
 }

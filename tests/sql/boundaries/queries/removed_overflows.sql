@@ -61,6 +61,9 @@ SELECT count(*) FROM (FROM postings WHERE account IN (SELECT account FROM accoun
 -- query: filter_above_a_filter
 SELECT count(*) FROM (FROM postings WHERE account < 9) WHERE huge * 2 > 0;
 
+-- query: date_filter_above_a_join
+SELECT count(*) FROM postings JOIN accounts USING (account) WHERE due + 30 > DATE '2026-01-01';
+
 -- query: infinite_timestamp_in_a_filter
 SELECT count(*) FROM events JOIN accounts ON id = 3 * accounts.account - 1 WHERE ts - TIMESTAMP '2026-01-01' > INTERVAL 1 DAY;
 
