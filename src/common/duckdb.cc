@@ -20,6 +20,7 @@ namespace {
 DuckDbErrorKind ClassifyError(std::string_view message) {
   using enum DuckDbErrorKind;
   static constexpr auto kPrefixes = std::to_array<std::pair<std::string_view, DuckDbErrorKind>>({
+      {"Invalid Input Error: Computed AES tag differs", kEnvironment},  // a corrupt spill file
       {"Conversion Error", kData},
       {"Out of Range Error", kData},
       {"Invalid Input Error", kData},
@@ -145,6 +146,9 @@ DuckDbDatabase::DuckDbDatabase(const DuckDbOptions& options) : state_(std::make_
   for (const std::string& name : options.optimizers)
     Check(std::erase(disabled_optimizers, name) == 1, "options.optimizers has an unknown name");
   connection.Execute(fmt::format("SET disabled_optimizers = '{}'", fmt::join(disabled_optimizers, ",")));
+  // DuckDB's spill files have no checksum, but the tag of its encryption serves as one. The built-in cipher
+  // is called unsafe for its weak random numbers, which do not affect that.
+  connection.Execute("SET force_mbedtls_unsafe = true; SET temp_file_encryption = true");
 }
 
 struct ResultStream::State {

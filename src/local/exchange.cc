@@ -1,13 +1,16 @@
 #include "local/exchange.h"
 
 #include <fmt/format.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <bit>
 #include <ranges>
 
+#include "common/error.h"
 #include "local/columnar/parquet_writer.h"
 #include "local/columnar/row_stream.h"
+#include "local/snapshot/segment_store.h"
 
 namespace tercet {
 namespace {
@@ -110,7 +113,8 @@ class StatementSender {
         if (streams[index].empty()) continue;
         sections_.insert({index,
                           {.name = GetSectionName(channel_, is_narrow),
-                           .bytes = {byte_count_ + bytes.size(), streams[index].size()}}});
+                           .bytes = {byte_count_ + bytes.size(), streams[index].size()},
+                           .checksum = XXH3_64bits(streams[index].data(), streams[index].size())}});
         bytes += streams[index];
       }
     }
@@ -134,6 +138,10 @@ class StatementSender {
   uint64_t row_count_ = 0;
   uint64_t byte_count_ = 0;
 };
+
+[[noreturn]] void ThrowCorruptFile(const std::filesystem::path& path) {
+  throw EnvironmentError(fmt::format("the temporary file {} does not match its checksum", path.string()));
+}
 
 }  // namespace
 
@@ -192,10 +200,13 @@ void ExchangeWriter::SendRows(const std::string& channel, const std::string& sou
 
 void ExchangeWriter::WriteSections(size_t output, BundleWriter& bundle) const {
   const auto [begin, end] = sections_.equal_range(output);
-  for (const Section& section : std::views::values(std::ranges::subrange(begin, end)))
-    bundle.AddSection(section.name, GetSystemFileSystem()
-                                        .OpenForReading(section.path)
-                                        ->ReadRange(section.bytes.first, section.bytes.count));
+  for (const Section& section : std::views::values(std::ranges::subrange(begin, end))) {
+    const std::string content = GetSystemFileSystem()
+                                    .OpenForReading(section.path)
+                                    ->ReadRange(section.bytes.first, section.bytes.count);
+    if (XXH3_64bits(content.data(), content.size()) != section.checksum) ThrowCorruptFile(section.path);
+    bundle.AddSection(section.name, content);
+  }
 }
 
 void ExchangeReader::DeclareChannel(const std::string& channel, const std::vector<NamedColumn>& columns) {
@@ -225,9 +236,16 @@ void ExchangeReader::WriteFiles() {
       writer.AppendColumn(column, ListRowIndexes(reader.GetRowCount()));
     }
     writer.WriteFooter();
+    checksums_[part.files.back()] = ComputeSegmentChecksum(part.files.back());
     part.streams.clear();
   }
   buffered_row_count_ = buffered_byte_count_ = 0;
+}
+
+void ExchangeReader::VerifyFiles() const {
+  for (const auto& [path, checksum] : checksums_) {
+    if (ComputeSegmentChecksum(path) != checksum) ThrowCorruptFile(path);
+  }
 }
 
 std::string ExchangeReader::GetSource(const std::string& channel) const {

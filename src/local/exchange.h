@@ -41,6 +41,7 @@ class ExchangeWriter {
     std::string name;
     std::filesystem::path path;
     IndexRange bytes;
+    uint64_t checksum = 0;
   };
 
  private:
@@ -59,6 +60,8 @@ class ExchangeReader {
   void AddSection(const std::string& name, std::string content);
   // Call it after the last AddSection.
   void WriteFiles();
+  // Throws EnvironmentError if a file has changed since it was written. Call it after the last statement.
+  void VerifyFiles() const;
   // A FROM item with the rows of `channel`. Their order depends only on the sections.
   std::string GetSource(const std::string& channel) const;
 
@@ -72,6 +75,7 @@ class ExchangeReader {
 
   TaskDatabase& database_;
   std::map<std::string, Part> parts_;  // by section name
+  std::map<std::filesystem::path, uint64_t> checksums_;
   size_t buffered_row_count_ = 0;
   size_t buffered_byte_count_ = 0;
 };

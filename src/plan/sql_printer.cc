@@ -49,10 +49,17 @@ std::string PrintRenaming(const std::string& source, const std::vector<PlanColum
   return fmt::format("{} FROM {}", PrintSelectList(positions, columns), source);
 }
 
-std::string PrintOrder(const std::vector<SortKey>& keys) {
+// DuckDB restores a column that is a sort key from that key, which has lost the sign of -0.0.
+std::string PrintSortKey(const ExpressionPtr& key) {
+  const std::string text = PrintExpression(key);
+  return key->kind == ExpressionKind::kColumn && key->type == kDoubleType ? fmt::format("({} + 0)", text) : text;
+}
+
+// The keys of a call with DISTINCT must be its arguments.
+std::string PrintOrder(const std::vector<SortKey>& keys, bool is_distinct = false) {
   Strings items;
   for (const SortKey& key : keys) {
-    items.push_back(fmt::format("{} {} NULLS {}", PrintExpression(key.expression),
+    items.push_back(fmt::format("{} {} NULLS {}", is_distinct ? PrintExpression(key.expression) : PrintSortKey(key.expression),
                                 key.is_descending ? "DESC" : "ASC", key.are_nulls_first ? "FIRST" : "LAST"));
   }
   return items.empty() ? "" : " ORDER BY " + JoinWithCommas(items);
@@ -78,7 +85,7 @@ std::string PrintCall(AggregateCall call) {
   if (call.is_reproducible) {
     for (const ExpressionPtr& argument : call.arguments) keys.push_back({argument});
   }
-  const std::string order = PrintOrder(keys);
+  const std::string order = PrintOrder(keys, call.is_distinct);
   std::string text = call.function == Function::kCountStar
                          ? "count(*)"
                          : fmt::format("{}({}{})", QuoteIdentifier(GetFunctionName(call.function)),
@@ -132,6 +139,7 @@ class PlanPrinter {
   struct NodeState {
     size_t parent_count = 0;
     size_t join_depth = 0;  // the most joins on a path down to a leaf or a materialized node
+    bool has_union = false;
     bool is_materialized = false;
     std::optional<std::string> replacement;
     std::string shared_name;
@@ -145,6 +153,7 @@ class PlanPrinter {
     for (const PlanPtr& input : plan->inputs) {
       CountParents(input);
       state.join_depth = std::max(state.join_depth, states_.at(input.get()).join_depth);
+      state.has_union |= states_.at(input.get()).has_union;
     }
     if (const auto* join = plan->GetIf<Join>()) {
       ++state.join_depth;
@@ -152,6 +161,9 @@ class PlanPrinter {
       NodeState& build = states_.at(plan->inputs.back().get());
       build.is_materialized |= join->type == JoinType::kMark && build.join_depth > 0;
     }
+    // The DISTINCT of each step of a recursion with UNION costs as much as a join.
+    if (plan->GetIf<Aggregate>() != nullptr && state.has_union) ++state.join_depth;
+    state.has_union |= plan->GetIf<Union>() != nullptr;
     state.is_materialized = plan->GetIf<Union>() != nullptr && state.join_depth >= kMaxInlinedJoinDepth;
     if (state.is_materialized) state.join_depth = 0;
   }
@@ -201,7 +213,7 @@ class PlanPrinter {
       return fmt::format("{} FROM {} WHERE {}", PrintPassThrough(node), rows, PrintExpression(predicate));
     };
     PlanPtr source = node.inputs.front();
-    while (source->GetIf<Filter>() != nullptr || source->GetIf<Project>() != nullptr)
+    while (source->GetIf<Project>() != nullptr)
       source = PlanPtr(source->inputs.front());
     if (source->inputs.empty() || !MustFollowJoins(filter.predicate))
       return print_filter(inputs[0], filter.predicate);
@@ -249,7 +261,8 @@ class PlanPrinter {
   static std::string PrintOperator(const Window& window, const PlanNode& node, const Strings& inputs) {
     // Without both clauses, DuckDB 1.5.1 streams the window and repeats rows of a UNION ALL (its issue
     // 25995).
-    Strings keys = PrintExpressions(window.partitions);
+    Strings keys;
+    std::ranges::transform(window.partitions, std::back_inserter(keys), PrintSortKey);
     if (keys.empty()) keys.emplace_back("TRUE");
     const std::string partitions = "PARTITION BY " + JoinWithCommas(keys);
     Strings items = PrintColumns(node.inputs[0]->columns);

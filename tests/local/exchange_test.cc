@@ -4,6 +4,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <fstream>
+
+#include "common/error.h"
+
 namespace tercet {
 namespace {
 
@@ -49,6 +53,36 @@ TEST(ExchangeTest, PreservesValuesOfEveryType) {
                 read_texts(fmt::format("sent WHERE i % 3 = {}", output)));
     EXPECT_THAT(read_texts(reader.GetSource("counted")), testing::SizeIs(20000));
   }
+}
+
+TEST(ExchangeTest, DetectsChangedTemporaryFiles) {
+  const TemporaryDirectory directory;
+  const TemporaryDirectory output_directory;
+  TaskDatabase database(directory.GetPath(), {});
+  const std::vector<NamedColumn> columns = {{"range", kBigintType}};
+  ExchangeWriter writer(database);
+  writer.SendRows("rows", "range(1000)", columns, "", {0, 1});
+  const std::filesystem::path path = output_directory.GetPath() / "bundle";
+  BundleWriter bundle(path);
+  writer.WriteSections(0, bundle);
+  bundle.FinishFile({});
+  ExchangeReader reader(database);
+  reader.DeclareChannel("rows", columns);
+  VisitBundle(path, [&](const std::string& name, std::string content) {
+    reader.AddSection(name, std::move(content));
+  });
+  reader.WriteFiles();
+  reader.VerifyFiles();
+
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(directory.GetPath())) {
+    if (!entry.is_regular_file()) continue;
+    std::string content = ReadFile(entry.path());
+    content[content.size() / 2] ^= 1;
+    std::ofstream(entry.path(), std::ios::binary) << content;
+  }
+  BundleWriter second_bundle(output_directory.GetPath() / "second");
+  EXPECT_THROW(writer.WriteSections(0, second_bundle), EnvironmentError);
+  EXPECT_THROW(reader.VerifyFiles(), EnvironmentError);
 }
 
 TEST(ExchangeTest, LimitsTheSentBytes) {

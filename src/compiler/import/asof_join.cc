@@ -86,6 +86,11 @@ std::optional<Relation> JoinWithSourceOfLeft(PlanBuilder& builder, JoinType type
 
 Relation BuildAsofJoin(PlanBuilder& builder, JoinType type, const Relation& left, const Relation& right,
                        const std::vector<ExpressionPtr>& comparisons) {
+  // DuckDB's binder would match each left row with one right row of all outer rows together.
+  if (HasPlaceholder(right.plan)) {
+    RefuseConstruct("an ASOF JOIN whose right input is correlated or recursive",
+                    "compare the outer column with a column of the left input, and add that column to ON");
+  }
   const std::vector<ExpressionPtr> sorted = SortComparisons(comparisons);
   if (std::optional<Relation> result = JoinWithSourceOfLeft(builder, type, left, right, comparisons))
     return *std::move(result);

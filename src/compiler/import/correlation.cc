@@ -6,6 +6,7 @@
 #include "compiler/import/set_operations.h"
 #include "plan/analysis/expression_bounds.h"
 #include "plan/analysis/overflow.h"
+#include "plan/substitution_size.h"
 #include "plan/expression_traits.h"
 
 namespace tercet::importer {
@@ -60,16 +61,37 @@ bool SelectsOneRowNumber(const ExpressionPtr& predicate, const ColumnSet& row_nu
          row_numbers.contains(predicate->arguments[0]->column) && IsConstant(predicate->arguments[1], 1);
 }
 
-void AddPredicate(PulledSubquery& subquery, const ExpressionPtr& predicate) {
+// Below the pulled predicates, `expression` is also evaluated on rows that match no outer row (I9).
+bool AddsErrors(const ExpressionPtr& expression, const PulledSubquery& input, PlanAnalyzer& analyzer) {
+  if (input.predicates.empty() || input.plan == nullptr || IsColumn(expression)) return false;
+  BoundsByColumn bounds = GetScanBounds(input.plan, analyzer);
+  if (!HasPlaceholder(input.plan)) bounds.merge(BoundsByColumn(analyzer.GetColumnBounds(input.plan)));
+  AddTypeBounds(expression, bounds);
+  return CanRaiseError(expression, bounds, analyzer.GetDatabase());
+}
+
+void AddPredicate(PulledSubquery& subquery, const ExpressionPtr& predicate, PlanAnalyzer& analyzer) {
+  std::vector<ExpressionPtr> correlated;
   std::vector<ExpressionPtr> uncorrelated;
+  std::vector<ExpressionPtr> guarded;
   for (const ExpressionPtr& conjunct : SplitConjunction(Substitute(predicate, subquery.computed))) {
     if (IsCallOf(conjunct, {Function::kIsNotDistinctFrom}) &&
         AreEqual(conjunct->arguments[0], conjunct->arguments[1]))
       continue;
     if (SelectsOneRowNumber(conjunct, subquery.row_numbers)) subquery.has_at_most_one_row = true;
-    const bool is_correlated = subquery.plan == nullptr || GetColumnUse(conjunct, subquery.plan).reads_outer;
-    (is_correlated ? subquery.predicates : uncorrelated).push_back(conjunct);
+    const ColumnUse use = GetColumnUse(conjunct, subquery.plan);
+    if (use.reads_inner && AddsErrors(conjunct, subquery, analyzer)) {
+      guarded.push_back(conjunct);
+    } else {
+      (subquery.plan == nullptr || use.reads_outer ? correlated : uncorrelated).push_back(conjunct);
+    }
   }
+  // The conjuncts of a join's condition have no order, and one that reads only one input moves into that.
+  if (!guarded.empty()) {
+    correlated.push_back(MakeCase(
+        {MakeConjunction(subquery.predicates), MakeConjunction(std::move(guarded)), MakeBoolean(false)}));
+  }
+  std::ranges::move(correlated, std::back_inserter(subquery.predicates));
   if (!uncorrelated.empty())
     subquery.plan = MakeFilter(subquery.plan, MakeConjunction(std::move(uncorrelated)));
 }
@@ -122,9 +144,9 @@ class PredicatePuller {
     if (const auto* join = node->GetIf<Join>()) return PullJoin(*join, *node);
     if (node->GetIf<Union>() != nullptr || node->GetIf<Sort>() != nullptr) return std::nullopt;
     Result input = PullNode(node->inputs[0]);
-    if (!input) return std::nullopt;
+    if (!input || !CanSubstitute(GetExpressions(node->op), input->computed)) return std::nullopt;
     if (const auto* filter = node->GetIf<Filter>()) {
-      AddPredicate(*input, filter->predicate);
+      AddPredicate(*input, filter->predicate, builder_.GetAnalyzer());
       return input;
     }
     const Operator op = MapExpressions(
@@ -133,7 +155,7 @@ class PredicatePuller {
       return PullProject(*project, *node, *std::move(input));
     const std::optional<KeyPredicates> keys = SplitKeyPredicates(*input);
     if (!keys || input->plan == nullptr) return std::nullopt;
-    const auto adds_errors = [&](const ExpressionPtr& expression) { return AddsErrors(expression, *input); };
+    const auto adds_errors = [&](const ExpressionPtr& expression) { return AddsErrors(expression, *input, builder_.GetAnalyzer()); };
     if (std::ranges::any_of(GetExpressions(op), adds_errors) ||
         CanSumOverflow(MakeNode(op, {}, node->columns), *input))
       return std::nullopt;
@@ -143,15 +165,7 @@ class PredicatePuller {
   }
 
  private:
-  // Below the pulled predicates, `expression` is also evaluated on rows that match no outer row (I9).
-  bool AddsErrors(const ExpressionPtr& expression, const PulledSubquery& input) const {
-    if (input.predicates.empty() || IsColumn(expression)) return false;
-    BoundsByColumn bounds = GetScanBounds(input.plan, builder_.GetAnalyzer());
-    AddTypeBounds(expression, bounds);
-    return CanRaiseError(expression, bounds, builder_.GetAnalyzer().GetDatabase());
-  }
-
-  // Likewise for the sums among the calls of `node`. Only a column that is this wide in its table can
+  // Like AddsErrors, for the sums among the calls of `node`. Only a column that is this wide in its table can
   // overflow one.
   bool CanSumOverflow(const PlanPtr& node, const PulledSubquery& input) const {
     const auto is_wide = [](const Range& range) {
@@ -180,7 +194,7 @@ class PredicatePuller {
     Project inner{MakeColumns(columns)};
     for (size_t index = 0; index < project.expressions.size(); ++index) {
       const ExpressionPtr& expression = project.expressions[index];
-      if (input.plan == nullptr || IsColumn(expression) || AddsErrors(expression, input) ||
+      if (input.plan == nullptr || IsColumn(expression) || AddsErrors(expression, input, builder_.GetAnalyzer()) ||
           GetColumnUse(expression, input.plan).reads_outer) {
         input.computed[node.columns[index].id] = expression;
       } else {
@@ -250,7 +264,7 @@ class PredicatePuller {
     if (left->plan == nullptr) {
       // DuckDB joins the domain with an ungrouped aggregate, so that an empty input has a row too. That join
       // keeps the number of rows, so it can be applied to the outer plan itself.
-      AddPredicate(*right, condition);
+      AddPredicate(*right, condition, builder_.GetAnalyzer());
       if (join.type != JoinType::kLeft || !right->has_at_most_one_row) return std::nullopt;
       const JoinResult extended = BuildLeftJoin(builder_, {outer_, *std::move(right)});
       outer_ = extended.plan;
@@ -265,7 +279,7 @@ class PredicatePuller {
                    node.columns.end());
     ColumnSet readable = GetColumns(left->plan);
     readable.merge(GetColumns(right->plan));
-    if (!ReadsOnly(condition, readable)) return std::nullopt;
+    if (!ReadsOnly(condition, readable) || AddsErrors(condition, *left, builder_.GetAnalyzer())) return std::nullopt;
     left->plan = MakeNode(Join{join.type, condition}, {left->plan, right->plan}, std::move(columns));
     if (join.type == JoinType::kLeft && !right->has_at_most_one_row) {
       left->has_at_most_one_row = false;
@@ -284,7 +298,7 @@ class PredicatePuller {
     left.computed.merge(right.computed);
     left.has_at_most_one_row = left.has_at_most_one_row && right.has_at_most_one_row;
     left.row_numbers.clear();
-    AddPredicate(left, condition);
+    AddPredicate(left, condition, builder_.GetAnalyzer());
     return left;
   }
 
@@ -331,11 +345,12 @@ PlanPtr ExpandPlaceholders(PlanBuilder& builder, const PlanPtr& outer, const Cor
 
 }  // namespace
 
+bool HasPlaceholder(const PlanPtr& plan) { return ListScannedColumns(plan).contains(""); }
+
 std::optional<size_t> FindCheaperSource(PlanBuilder& builder, const PlanPtr& plan, const ColumnSet& columns) {
   const auto* join = plan->GetIf<Join>();
   PlanAnalyzer& analyzer = builder.GetAnalyzer();
-  const bool has_placeholder = ListScannedColumns(plan).contains("");
-  if (join == nullptr || join->type > JoinType::kLeft || has_placeholder ||
+  if (join == nullptr || join->type > JoinType::kLeft || HasPlaceholder(plan) ||
       analyzer.GetPlacement(plan).placement != Placement::kSecret)
     return std::nullopt;
   for (const size_t side : {0, 1}) {
@@ -360,7 +375,7 @@ Decorrelation Decorrelate(PlanBuilder& builder, const PlanPtr& outer, const Corr
   Decorrelation result =
       pulled ? Decorrelation{puller.GetOuter(), *std::move(pulled)}
              : Decorrelation{outer, {.plan = ExpandPlaceholders(builder, outer, domain, subquery)}};
-  AddPredicate(result.subquery, condition);
+  AddPredicate(result.subquery, condition, builder.GetAnalyzer());
   return result;
 }
 

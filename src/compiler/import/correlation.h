@@ -61,4 +61,7 @@ struct JoinResult {
 
 JoinResult BuildLeftJoin(PlanBuilder& builder, const Decorrelation& decorrelation);
 
+// True if `plan` still reads a domain, so that PlanAnalyzer cannot analyze it.
+bool HasPlaceholder(const PlanPtr& plan);
+
 }  // namespace tercet::importer

@@ -5,6 +5,7 @@
 #include "plan/analysis/overflow.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
+#include "plan/substitution_size.h"
 #include "plan/tie_dependence.h"
 
 namespace tercet {
@@ -27,6 +28,27 @@ void AbsorbProjection(ResultPlan& result) {
   result.rows = result.rows->inputs.front();
 }
 
+bool CanAbsorbProjection(const ResultPlan& result) {
+  return result.rows->GetIf<Project>() != nullptr &&
+         CanSubstitute(result.outputs, GetDefinitions(result.rows)) &&
+         CanSubstitute(GetExpressions(result.sort), GetDefinitions(result.rows));
+}
+
+// Returns the Project nodes of `plan` over their Sort, all of which also output the Sort's keys. Those become
+// the keys of `order`.
+PlanPtr ExposeSortKeys(const PlanPtr& plan, Sort& order, ColumnId& next_id) {
+  const auto* sort = plan->GetIf<Sort>();
+  if (sort != nullptr) order.keys = sort->keys;
+  const PlanPtr input = sort != nullptr ? plan : ExposeSortKeys(plan->inputs.front(), order, next_id);
+  Project project = sort != nullptr ? Project{MakeColumns(plan->columns)} : *plan->GetIf<Project>();
+  std::vector<PlanColumn> columns = plan->columns;
+  for (SortKey& key : order.keys) {
+    project.expressions.push_back(key.expression);
+    key.expression = MakeColumn(columns.emplace_back(next_id++, key.expression->type));
+  }
+  return MakeNode(std::move(project), {input}, std::move(columns));
+}
+
 // Moves the result's expressions into a Project at the top of `result.rows`.
 void PushExpressions(ResultPlan& result) {
   Project project;
@@ -47,7 +69,12 @@ ResultPlan SeparateResult(PlanAnalyzer& analyzer, const PlanPtr& root) {
   for (const PlanColumn& column : root->columns) result.outputs.push_back(MakeColumn(column));
   const auto is_secret = [&] { return analyzer.GetProperties(result.rows).placement == Placement::kSecret; };
   if (IsSorted(root)) {
-    while (result.rows->GetIf<Project>() != nullptr) AbsorbProjection(result);
+    while (CanAbsorbProjection(result)) AbsorbProjection(result);
+  }
+  if (IsSorted(root) && result.rows->GetIf<Project>() != nullptr) {
+    ColumnId next_id = GetUnusedColumnId(root);
+    result.rows = ExposeSortKeys(result.rows, result.sort, next_id);
+  } else if (IsSorted(root)) {
     const Sort sort = *result.rows->GetIf<Sort>();
     const auto can_fail = [&](const ExpressionPtr& output) {
       return CanRaiseError(output, result.rows, analyzer);
@@ -68,7 +95,7 @@ ResultPlan SeparateResult(PlanAnalyzer& analyzer, const PlanPtr& root) {
                    {input}, input->columns);
     }
   }
-  while (is_secret() && result.rows->GetIf<Project>() != nullptr) AbsorbProjection(result);
+  while (is_secret() && CanAbsorbProjection(result)) AbsorbProjection(result);
   if (!is_secret()) PushExpressions(result);
   result.sort.keys = BreakTies(analyzer, result.rows, result.sort.keys, result.outputs);
   return result;

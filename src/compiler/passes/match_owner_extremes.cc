@@ -5,6 +5,7 @@
 #include "compiler/passes/owner_column.h"
 #include "plan/analysis/relation_signature.h"
 #include "plan/expression_traits.h"
+#include "plan/substitution_size.h"
 #include "plan/tie_dependence.h"
 
 namespace tercet {
@@ -22,6 +23,7 @@ std::optional<Extreme> FindExtreme(PlanPtr build, EquiJoinKeys keys, const PassC
   for (; build->GetIf<Project>() != nullptr || build->GetIf<Filter>() != nullptr;
        build = build->inputs.front()) {
     if (build->GetIf<Filter>() != nullptr) continue;
+    if (!CanSubstitute(keys.right, GetDefinitions(build))) return std::nullopt;
     for (ExpressionPtr& key : keys.right) key = Substitute(key, GetDefinitions(build));
   }
   const auto* aggregate = build->GetIf<Aggregate>();

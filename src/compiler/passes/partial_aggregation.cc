@@ -5,6 +5,7 @@
 #include "compiler/passes/join_aggregation.h"
 #include "compiler/passes/owner_column.h"
 #include "plan/expression_simplifier.h"
+#include "plan/substitution_size.h"
 #include "plan/expression_traits.h"
 
 namespace tercet {
@@ -113,6 +114,10 @@ PartialAggregate AggregateInputs(const PlanPtr& plan, const AggregationRequireme
   if (plan->GetIf<Union>() != nullptr) return AggregateBelowUnion(plan, requirement, context);
   if (plan->GetIf<Filter>() != nullptr) return AggregateBelowFilter(plan, requirement, context);
   if (plan->GetIf<Project>() == nullptr) return {plan};
+  const auto can_substitute = [definitions = GetDefinitions(plan)](const AggregationRequirement::Item& item) {
+    return CanSubstitute({item.measure.argument}, definitions);
+  };
+  if (!std::ranges::all_of(requirement.items, can_substitute)) return {plan};
   PartialAggregate result =
       AggregatePartially(plan->inputs.front(), requirement.Rewrite(GetDefinitions(plan)), context);
   return result.plan == plan->inputs.front() ? PartialAggregate{plan} : result;

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "plan/expression_traits.h"
+#include "plan/substitution_size.h"
 
 namespace tercet {
 namespace {
@@ -28,8 +29,9 @@ bool PassContext::ChooseRewrite(std::string_view name, const PlanPtr& plan, bool
 
 ExpressionPtr PassContext::AppendColumn(PlanPtr& plan, const ExpressionPtr& expression) {
   if (IsColumn(expression)) return expression;
-  const PlanPtr base =
-      plan->GetIf<Project>() != nullptr ? plan : SelectColumns(plan, GetColumnIds(plan->columns));
+  const bool is_extensible =
+      plan->GetIf<Project>() != nullptr && CanSubstitute({expression}, GetDefinitions(plan));
+  const PlanPtr base = is_extensible ? plan : SelectColumns(plan, GetColumnIds(plan->columns));
   Project project = *base->GetIf<Project>();
   std::vector<PlanColumn> columns = base->columns;
   const size_t index = FindOrAppend(project.expressions, Substitute(expression, GetDefinitions(base)));

@@ -8,6 +8,7 @@
 #include "plan/analysis/overflow.h"
 #include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
+#include "plan/substitution_size.h"
 #include "secure/expression_support.h"
 
 namespace tercet {
@@ -116,7 +117,7 @@ class ExpressionPusher {
     if (plan->GetIf<Aggregate>() != nullptr && GetColumns(expression).empty()) return expression;
     const Substitution definitions = GetDefinitions(plan);
     const auto has_definition = [&](ColumnId column) { return definitions.contains(column); };
-    if (!std::ranges::all_of(GetColumns(expression), has_definition)) return nullptr;
+    if (!std::ranges::all_of(GetColumns(expression), has_definition) || !CanSubstitute({expression}, definitions)) return nullptr;
     PlanPtr input = plan->inputs.front();
     const ExpressionPtr pushed = PushInto(input, Substitute(expression, definitions), scope);
     if (!pushed) return nullptr;

@@ -144,11 +144,7 @@ class FilterPusher {
 
   // True if `plan` removes rows on which `conjunct` would be evaluated after moving into it.
   bool ShieldsConjunct(const PlanPtr& plan, const ExpressionPtr& conjunct) const {
-    if (plan->GetIf<Filter>() != nullptr) {
-      PlanPtr source = plan->inputs.front();
-      while (source->GetIf<Project>() != nullptr) source = PlanPtr(source->inputs.front());
-      return source->GetIf<Aggregate>() != nullptr || source->GetIf<Window>() != nullptr;
-    }
+    if (plan->GetIf<Filter>() != nullptr) return true;
     const auto* join = plan->GetIf<Join>();
     if (join == nullptr || join->type == JoinType::kFull || join->type == JoinType::kMark ||
         IsConstant(join->condition, 1))

@@ -8,6 +8,7 @@
 #include "plan/analysis/overflow.h"
 #include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
+#include "plan/substitution_size.h"
 #include "secure/joins/join_method.h"
 
 namespace tercet {
@@ -67,7 +68,8 @@ class LookupPusher {
                                  bool is_reordered) const {
     const Substitution definitions = GetDefinitions(plan);
     if (!std::ranges::all_of(GetProbeColumns(condition),
-                             [&](ColumnId column) { return definitions.contains(column); }))
+                             [&](ColumnId column) { return definitions.contains(column); }) ||
+        !CanSubstitute({condition}, definitions))
       return nullptr;
     PlanNode node = *plan;
     node.inputs = {PushInto(plan->inputs.front(), Substitute(condition, definitions), is_reordered)};

@@ -7,6 +7,7 @@
 #include "compiler/passes/join_keys.h"
 #include "plan/analysis/overflow.h"
 #include "plan/expression_traits.h"
+#include "plan/substitution_size.h"
 #include "plan/tie_dependence.h"
 
 namespace tercet {
@@ -66,6 +67,7 @@ PlanPtr RankBelowJoins(const PlanPtr& plan, Window window, const BigInt& limit, 
   if (!context.IsSecret(plan)) return plan;
   if (const auto* project = plan->GetIf<Project>()) {
     const Substitution definitions = GetDefinitions(plan);
+    if (!CanSubstitute(GetExpressions(window), definitions)) return plan;
     window = std::get<Window>(
         MapExpressions(window, [&](const ExpressionPtr& key) { return Substitute(key, definitions); }));
     std::ranges::copy_if(project->expressions, std::back_inserter(window.partitions), CanFail);
@@ -117,6 +119,7 @@ PlanPtr LimitLocalInput(const PlanPtr& plan, Sort sort, const BigInt& row_count,
   }
   const auto* join = plan->GetIf<Join>();
   if (plan->GetIf<Project>() != nullptr) {
+    if (!CanSubstitute(GetExpressions(sort), GetDefinitions(plan))) return plan;
     for (SortKey& key : sort.keys) key.expression = Substitute(key.expression, GetDefinitions(plan));
   } else if (join == nullptr || join->type != JoinType::kLeft || !IsLookup(plan, 1, context.analyzer)) {
     return plan;
@@ -132,7 +135,7 @@ PlanPtr RewriteLimits(const PlanPtr& original, const std::vector<ExpressionPtr>&
                       PassContext& context) {
   if (!context.IsSecret(original)) return original;
   std::vector<ExpressionPtr> input_outputs;
-  if (original->GetIf<Project>() != nullptr) {
+  if (original->GetIf<Project>() != nullptr && CanSubstitute(outputs, GetDefinitions(original))) {
     for (const ExpressionPtr& output : outputs)
       input_outputs.push_back(Substitute(output, GetDefinitions(original)));
   }

@@ -6,6 +6,7 @@
 #include "compiler/passes/call_rewriter.h"
 #include "plan/analysis/overflow.h"
 #include "plan/expression_traits.h"
+#include "plan/substitution_size.h"
 
 namespace tercet {
 namespace {
@@ -18,7 +19,8 @@ bool CanPartialSumOverflow(const ExpressionPtr& summand, const PlanPtr& plan, Pa
       const Substitution definitions = plan->GetIf<Union>() != nullptr     ? MapColumnsByIndex(plan, input)
                                        : plan->GetIf<Project>() != nullptr ? GetDefinitions(plan)
                                                                            : Substitution();
-      return CanPartialSumOverflow(Substitute(summand, definitions), input, context);
+      return !CanSubstitute({summand}, definitions) ||
+             CanPartialSumOverflow(Substitute(summand, definitions), input, context);
     });
   }
   PlanAnalyzer& analyzer = context.analyzer;

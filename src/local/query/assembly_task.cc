@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <span>
 
 #include "common/encoding.h"
 #include "local/query/layout_encoder.h"
@@ -95,25 +96,67 @@ class LayoutAssembler {
   std::vector<Subpartition> subpartitions_;
 };
 
+// The subpartitions of some layouts, and the errors of all.
+struct AssemblyInput {
+  Bundle subpartitions;
+  RelationErrors errors;
+  bool exceeds_limit = false;  // and then has no subpartitions
+};
+
+AssemblyInput ReadInput(const LocalTaskFiles& files, std::span<const size_t> layouts, uint64_t max_bytes,
+                        const std::stop_token& stop_token) {
+  std::set<std::string> names;
+  for (const size_t layout : layouts) names.insert(GetSubpartitionSection(layout));
+  AssemblyInput input;
+  uint64_t byte_count = 0;
+  for (const auto& path : files.inputs) {
+    ThrowIfStopped(stop_token);
+    Bundle error_section;
+    VisitBundle(path, [&](std::string name, std::string content) {
+      if (name == RelationErrors::kSection) {
+        error_section.emplace(std::move(name), std::move(content));
+      } else if (names.contains(name) && (byte_count += content.size()) <= max_bytes) {
+        input.subpartitions.emplace(std::move(name), std::move(content));
+      }
+    });
+    input.errors.MergeSection(error_section);
+  }
+  input.exceeds_limit = byte_count > max_bytes;
+  if (input.exceeds_limit) input.subpartitions.clear();
+  return input;
+}
+
+// The size of hidden columns must not empty such a list (I3). The manifests bound it.
+bool HasVisibleKeys(const BatchPlan& batch, size_t layout) {
+  return std::ranges::any_of(batch.hybrid_indexes, [&](const HybridIndex& index) {
+    return std::ranges::count(index.parts, layout, &HybridIndex::Part::layout) > 0;
+  });
+}
+
 }  // namespace
 
 void RunAssemblyTask(const StagePlan& plan, const LocalStage& stage, size_t task, const LocalTaskFiles& files,
-                     const std::stop_token& stop_token) {
-  std::vector<Bundle> inputs;
-  RelationErrors errors;
-  for (const auto& path : files.inputs) {
-    ThrowIfStopped(stop_token);
-    errors.MergeSection(inputs.emplace_back(ReadBundle(path)));
-  }
+                     uint64_t max_input_bytes, const std::stop_token& stop_token) {
+  AssemblyInput input = ReadInput(files, stage.layouts, max_input_bytes, stop_token);
+  const bool reads_each_layout = input.exceeds_limit;
   GetSystemFileSystem().CreateDirectories(files.output_directory);
   size_t output = 0;
   for (const size_t layout : stage.layouts) {
     ThrowIfStopped(stop_token);
-    LayoutAssembler assembler(plan, layout, GetAssembledPartitions(stage, task), errors);
-    for (const Bundle& input : inputs) {
-      for (auto [section, end] = input.equal_range(GetSubpartitionSection(layout)); section != end; ++section)
-        assembler.AddSubpartition(section->second);
+    if (reads_each_layout) {
+      input = {};
+      input = ReadInput(files, {&layout, 1},
+                        HasVisibleKeys(plan.batch, layout) ? UINT64_MAX : max_input_bytes, stop_token);
     }
+    if (input.exceeds_limit) {
+      spdlog::warn("event=data_dependent_error cause=\"the rows of a partition exceed {} bytes\"",
+                   max_input_bytes);
+      input.errors.AddError({plan.batch.layouts[layout].keys}, ErrorClass::kBoundExceeded);
+    }
+    LayoutAssembler assembler(plan, layout, GetAssembledPartitions(stage, task), input.errors);
+    for (auto [section, end] = input.subpartitions.equal_range(GetSubpartitionSection(layout));
+         section != end; ++section)
+      assembler.AddSubpartition(section->second);
     for (const Bundle& bundle : assembler.BuildPartitions())
       WriteBundle(GetOutputPath(files.output_directory, output++), bundle);
   }

@@ -51,9 +51,13 @@ std::unique_ptr<const Catalog> AdoptLargePublicTables(const Catalog& catalog, co
   return owner_catalog;
 }
 
+uint64_t GetMaxMemoryBytes(const StagePlan& plan) {
+  constexpr uint64_t kMinMemoryBytes = uint64_t{192} << 20;
+  return std::clamp(plan.options.memory_budget_bytes / 4 * 3, kMinMemoryBytes, kMaxLocalTaskMemoryBytes);
+}
+
 // The spill limit leaves room for any work that is linear in the task's input.
 TaskLimits ChooseLimits(const StagePlan& plan, const TaskPosition& position, const LocalTaskFiles& files) {
-  constexpr uint64_t kMinMemoryBytes = uint64_t{192} << 20;
   constexpr uint64_t kMinSpillBytes = uint64_t{1} << 30;
   constexpr uint64_t kSpillBytesPerRow = 512;
   constexpr uint64_t kSpillBytesPerFileByte = 16;
@@ -63,8 +67,7 @@ TaskLimits ChooseLimits(const StagePlan& plan, const TaskPosition& position, con
   for (const auto* paths : {&files.inputs, &files.segments}) {
     for (const std::filesystem::path& path : *paths) spill_bytes += kSpillBytesPerFileByte * file_size(path);
   }
-  const uint64_t max_memory_bytes =
-      std::clamp(plan.options.memory_budget_bytes / 4 * 3, kMinMemoryBytes, kMaxLocalTaskMemoryBytes);
+  const uint64_t max_memory_bytes = GetMaxMemoryBytes(plan);
   return {std::min(kLocalTaskMemoryBytes, max_memory_bytes), max_memory_bytes, spill_bytes};
 }
 
@@ -118,7 +121,9 @@ void QueryJob::RunTask(size_t task, const LocalTaskFiles& files, std::stop_token
   const TaskPosition& position = state_->tasks.positions[task];
   const LocalStage& stage = state_->plan.stages[position.stage];
   if (!stage.layouts.empty()) {
-    RunAssemblyTask(state_->plan, stage, position.task, files, stop_token);
+    // Its key table holds the keys once more.
+    RunAssemblyTask(state_->plan, stage, position.task, files, GetMaxMemoryBytes(state_->plan) / 2,
+                    stop_token);
     return;
   }
   auto path = files.segments.begin();

@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "local/snapshot/row_validation.h"
+#include "plan/analysis/overflow.h"
 #include "plan/expression_traits.h"
+#include "plan/substitution_size.h"
 
 namespace tercet {
 namespace {
@@ -64,7 +66,7 @@ std::optional<ScanBranch> JoinBranches(const PlanPtr& join, size_t right_side, S
   if (equalities.empty() || (type != JoinType::kInner && !residuals.empty())) return std::nullopt;
   if (type == JoinType::kInner) {
     branch.conjuncts.insert(branch.conjuncts.end(), right.conjuncts.begin(), right.conjuncts.end());
-    branch.conjuncts.insert(branch.conjuncts.end(), residuals.begin(), residuals.end());
+    AppendConjuncts(branch.conjuncts, residuals);
   } else {
     right.source = MakeFilter(right.source, MakeConjunction(right.conjuncts));
   }
@@ -92,6 +94,18 @@ std::optional<ScanBranch> FlattenJoin(const Federation& federation, const PlanPt
 
 }  // namespace
 
+void AppendConjuncts(std::vector<ExpressionPtr>& conjuncts, const std::vector<ExpressionPtr>& later) {
+  const ExpressionPtr guard = MakeConjunction(conjuncts);
+  const bool has_guard = !conjuncts.empty();
+  std::vector<ExpressionPtr> guarded;
+  for (const ExpressionPtr& conjunct : later)
+    (has_guard && MustFollowJoins(conjunct) ? guarded : conjuncts).push_back(conjunct);
+  if (guarded.empty()) return;
+  // Each earlier conjunct that can raise an error moves into the guard, so that a chain grows linearly.
+  std::erase_if(conjuncts, [](const ExpressionPtr& conjunct) { return MustFollowJoins(conjunct); });
+  conjuncts.push_back(MakeCase({guard, MakeConjunction(std::move(guarded)), MakeBoolean(false)}));
+}
+
 Substitution GetBranchOutputs(const PlanPtr& plan, const ScanBranch& branch) {
   Substitution outputs;
   for (size_t i = 0; i < plan->columns.size(); ++i) outputs[plan->columns[i].id] = branch.outputs[i];
@@ -105,10 +119,11 @@ std::optional<ScanBranch> FlattenScan(const Federation& federation, const PlanPt
   std::optional<ScanBranch> branch = FlattenScan(federation, plan->inputs[0]);
   if (!branch) return std::nullopt;
   const Substitution inputs = GetBranchOutputs(plan->inputs[0], *branch);
+  if (!CanSubstitute(GetExpressions(plan->op), inputs)) return std::nullopt;
   const Operator op = MapExpressions(
       plan->op, [&](const ExpressionPtr& expression) { return Substitute(expression, inputs); });
   if (const auto* filter = std::get_if<Filter>(&op)) {
-    std::ranges::move(SplitConjunction(filter->predicate), std::back_inserter(branch->conjuncts));
+    AppendConjuncts(branch->conjuncts, SplitConjunction(filter->predicate));
   } else {
     branch->outputs = std::get<Project>(op).expressions;
   }

@@ -20,6 +20,10 @@ struct ScanBranch {
   std::vector<ExpressionPtr> outputs;
 };
 
+// `later` are the conjuncts of an operator above those of `conjuncts`. One that can raise an error stays
+// guarded by these, in whichever order the members of a shared scan are evaluated.
+void AppendConjuncts(std::vector<ExpressionPtr>& conjuncts, const std::vector<ExpressionPtr>& later);
+
 // std::nullopt if `plan` has another form.
 std::optional<ScanBranch> FlattenScan(const Federation& federation, const PlanPtr& plan);
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "local/query/scan_branch.h"
+
 namespace tercet {
 namespace {
 
@@ -45,7 +47,7 @@ ExpressionPtr GuardValue(const ExpressionPtr& value,
 
 ExpressionPtr GetCallCondition(const ScanMember& member, const AggregateCall& call) {
   std::vector<ExpressionPtr> conjuncts = SplitConjunction(member.predicate);
-  if (call.filter) std::ranges::move(SplitConjunction(call.filter), std::back_inserter(conjuncts));
+  if (call.filter) AppendConjuncts(conjuncts, SplitConjunction(call.filter));
   return MakeConjunction(std::move(conjuncts));
 }
 

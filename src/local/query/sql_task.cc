@@ -8,6 +8,7 @@
 #include "local/query/layout_encoder.h"
 #include "local/query/relation_errors.h"
 #include "local/query/speculative_plan.h"
+#include "local/query/string_memory.h"
 #include "local/query/untracked_memory.h"
 #include "local/snapshot/row_validation.h"
 #include "local/snapshot/table_columns.h"
@@ -61,6 +62,7 @@ class SqlTask {
     }
     for (const Send& send : stage_.sends) SendRows(send);
     for (const Emission& emission : stage_.emissions) EmitRows(emission);
+    reader_.VerifyFiles();
     WriteOutputs();
   }
 
@@ -125,9 +127,17 @@ class SqlTask {
   void ReserveUntrackedMemory(const PlanPtr& plan) {
     std::set<PlanPtr> visited_nodes;
     uint64_t byte_count = 0;
+    StringMeasurements strings(plan_.data);
     const std::function<void(const PlanPtr&)> visit_node = [&](const PlanPtr& node) {
       if (materialized_.contains(node) || !visited_nodes.insert(node).second) return;
       std::ranges::for_each(node->inputs, visit_node);
+      for (const PlanPtr& measurement : strings.ListPlans(node)) {
+        const RowSet result = database_.GetConnection().QueryRows(FormatQuery(measurement));
+        byte_count +=
+            static_cast<uint64_t>(std::min(std::get<double>(result.rows.at(0).at(0)),
+                                           static_cast<double>(database_.GetLimits().max_memory_bytes)));
+        database_.ReserveUntrackedMemory(byte_count);
+      }
       const auto query = FormatUntrackedBytesQuery(
           node, [&] { return FormatQuery(node->inputs[0]); }, database_.GetLimits().max_memory_bytes);
       if (!query) return;

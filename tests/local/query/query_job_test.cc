@@ -404,6 +404,21 @@ TEST_F(QueryJobTest, BoundsTheMemoryThatDuckDbDoesNotCount) {
   ExpectReferenceRows(batch_, 2, counted);
 }
 
+TEST_F(QueryJobTest, FailsOnlyTheLayoutWhoseRowsExceedTheMemoryOfAnAssemblyTask) {
+  // The 4,500 keys have 135 MB.
+  batch_.AddQuery("SELECT id || repeat(repeat('x', 1000), 30) FROM trades", 1, "", {1, 4500});
+  batch_.AddQuery("SELECT id FROM trades", 1, "", {1, 4500});
+  BatchPlan& plan = batch_.GetPlan();
+  for (InputSource& source : plan.inputs) {
+    auto* input = std::get_if<ColumnInput>(&source);
+    if (input == nullptr || input->value->type != kVarcharType) continue;
+    input->value = MakeConstant("", kVarcharType);
+  }
+  batch_.Run({.memory_budget_bytes = 256 << 20});
+  EXPECT_EQ(batch_.GetErrorWord(0), GetErrorBit(ErrorClass::kBoundExceeded));
+  ExpectReferenceRows(batch_, 1, "SELECT id FROM trades");
+}
+
 TEST_F(QueryJobTest, SpillsEncodedRowsThatExceedTheMemoryLimit) {
   // One task has all 810,000 rows of the window, which take over 60 MB when encoded.
   const std::string rows = " FROM (SELECT row_number() OVER () AS n FROM loans l, trades t WHERE t.id < 90)";

@@ -1,0 +1,197 @@
+#include "local/query/string_memory.h"
+
+#include <algorithm>
+#include <limits>
+#include <regex>
+
+#include "plan/analysis/overflow.h"
+#include "plan/expression_traits.h"
+#include "plan/plan_rewriting.h"
+
+namespace tercet {
+namespace {
+
+constexpr double kVectorRows = 2048;
+// A vector of such strings has 32 MiB.
+constexpr double kMaxUnmeasuredLength = 16 << 10;
+// Of the text of a number or a date.
+constexpr double kMaxScalarLength = 64;
+constexpr double kUnboundedLength = std::numeric_limits<double>::infinity();
+// Specifiers of printf or format whose width or precision has five or more digits, or is an argument.
+constexpr const char* kWideSpecifier = R"((%[^a-zA-Z%]*|\{[^}]*)[0-9]{5})";
+constexpr const char* kDynamicSpecifier = R"(%[^a-zA-Z%]*\*|\{[^}]*\{)";
+constexpr double kMaxNarrowWidth = 10'000;
+
+bool HasVariableLength(const SqlType& type) {
+  return type.kind == TypeKind::kVarchar || type.kind == TypeKind::kOther;
+}
+
+bool IsFormatting(const ExpressionPtr& call) {
+  return IsCallOf(call, {Function::kFormat, Function::kPrintf});
+}
+
+// The result of a call has at most (its operands' bytes + 1) * (constant + the operand of `index`) bytes.
+// That operand counts with its length, or with its value if it is a number.
+struct Growth {
+  double constant = 1;
+  std::optional<size_t> index;
+};
+
+Growth GetGrowth(const ExpressionPtr& call) {
+  if (IsCallOf(call, {Function::kRepeat})) return {0, 1};
+  if (IsCallOf(call, {Function::kLpad, Function::kRpad})) return {4, 1};
+  if (IsCallOf(call, {Function::kReplace, Function::kRegexpReplace})) return {1, 2};
+  if (IsFormatting(call)) return {1, 0};
+  if (IsCallOf(call, {Function::kConcatWs})) return {static_cast<double>(call->arguments.size())};
+  // A list holds 16 bytes per element.
+  if (IsCallOf(call, {Function::kStringSplit, Function::kStringSplitRegex, Function::kRegexpExtractAll}))
+    return {17};
+  const bool is_escaping = call->kind == ExpressionKind::kCast || IsCallOf(call, {Function::kHex});
+  return {is_escaping ? 2.0 : 1.0};
+}
+
+ExpressionPtr MakeReal(double value) { return MakeConstant(value, kDoubleType); }
+
+ExpressionPtr Apply(Function function, const ExpressionPtr& left, const ExpressionPtr& right) {
+  return MakeFunction(function, {left, right}, kDoubleType);
+}
+
+// The bytes of `operand`, or the magnitude of a number. 0 for NULL, and in a row in which it fails.
+ExpressionPtr MeasureOperand(const ExpressionPtr& operand) {
+  const ExpressionPtr size =
+      HasVariableLength(operand->type)
+          ? MakeFunction(Function::kStrlen, {MakeCast(operand, kVarcharType)}, kBigintType)
+          : operand;
+  const ExpressionPtr magnitude = MakeFunction(Function::kAbs, {MakeCast(size, kDoubleType)}, kDoubleType);
+  return Apply(Function::kCoalesce, SuppressErrors(magnitude), MakeReal(0));
+}
+
+// An upper bound on the bytes that the widths in the format of `call` add.
+ExpressionPtr MeasurePadding(const ExpressionPtr& call) {
+  const std::vector<ExpressionPtr>& operands = call->arguments;
+  const auto has_specifier = [&](const char* pattern) {
+    return SuppressErrors(MakePredicate(Function::kRegexpMatches,
+                                        {operands[0], MakeConstant(std::string(pattern), kVarcharType)}));
+  };
+  const ExpressionPtr narrow_widths = MakeReal(kMaxNarrowWidth * static_cast<double>(operands.size() - 1));
+  ExpressionPtr dynamic_widths = narrow_widths;
+  // The last operand of printf is no width.
+  for (size_t index = 1; index + (call->function == Function::kPrintf ? 1 : 0) < operands.size(); ++index) {
+    if (operands[index]->type.kind == TypeKind::kInteger)
+      dynamic_widths = Apply(Function::kAdd, dynamic_widths, MeasureOperand(operands[index]));
+  }
+  return MakeCase({has_specifier(kWideSpecifier), MakeReal(kUnboundedLength),
+                   has_specifier(kDynamicSpecifier), dynamic_widths, narrow_widths});
+}
+
+// An upper bound on the bytes of the result of `call`, which does not evaluate `call` itself.
+ExpressionPtr MeasureResult(const ExpressionPtr& call) {
+  ExpressionPtr bytes = MakeReal(1);
+  for (const ExpressionPtr& operand : call->arguments) {
+    if (HasVariableLength(operand->type)) bytes = Apply(Function::kAdd, bytes, MeasureOperand(operand));
+  }
+  const auto [constant, index] = GetGrowth(call);
+  const ExpressionPtr factor =
+      index ? Apply(Function::kAdd, MakeReal(constant), MeasureOperand(call->arguments[*index]))
+            : MakeReal(constant);
+  bytes = Apply(Function::kMultiply, bytes, factor);
+  return IsFormatting(call) ? Apply(Function::kAdd, bytes, MeasurePadding(call)) : bytes;
+}
+
+// The rows on which `node` can evaluate `call`.
+PlanPtr SelectEvaluatedRows(const PlanPtr& node, const ExpressionPtr& call) {
+  for (const PlanPtr& input : node->inputs) {
+    if (ReadsOnly(call, GetColumns(input))) return input;
+  }
+  const EquiJoinKeys keys = GetEquiJoinKeys(node->GetIf<Join>()->condition, node->inputs[0], node->inputs[1]);
+  return MakeJoin(JoinType::kInner, node->inputs[0], node->inputs[1], MakeConjunction(keys.conjuncts));
+}
+
+PlanPtr MakeMeasurementPlan(const PlanPtr& rows, const ExpressionPtr& call) {
+  const ExpressionPtr bytes = MeasureResult(call);
+  const ColumnId id = GetUnusedColumnId(rows);
+  const std::vector<PlanColumn> totals = {{id, kDoubleType}, {id + 1, kDoubleType}};
+  const ExpressionPtr held_bytes =
+      Apply(Function::kLeast, MakeColumn(totals[0]),
+            Apply(Function::kMultiply, MakeColumn(totals[1]), MakeReal(kVectorRows)));
+  return MakeNode(
+      Project{{Apply(Function::kCoalesce, held_bytes, MakeReal(0))}},
+      {MakeNode(Aggregate{.calls = {{Function::kSum, {bytes}}, {Function::kMax, {bytes}}}}, {rows}, totals)},
+      {{id + 2, kDoubleType}});
+}
+
+}  // namespace
+
+std::vector<PlanPtr> StringMeasurements::ListPlans(const PlanPtr& node) {
+  std::vector<ExpressionPtr> long_calls;
+  for (const ExpressionPtr& expression : GetExpressions(node->op)) BoundLength(expression, long_calls);
+  std::vector<PlanPtr> plans;
+  for (const ExpressionPtr& call : long_calls) {
+    // DuckDB refuses TRY around error().
+    if (!ContainsCallOf(call, Function::kError))
+      plans.push_back(MakeMeasurementPlan(SelectEvaluatedRows(node, call), call));
+  }
+  BoundOutputs(node);
+  return plans;
+}
+
+double StringMeasurements::BoundLength(const ExpressionPtr& expression,
+                                       std::vector<ExpressionPtr>& long_calls) const {
+  std::vector<double> lengths;
+  double total_length = 1;
+  for (const ExpressionPtr& operand : expression->arguments) {
+    lengths.push_back(BoundLength(operand, long_calls));
+    if (HasVariableLength(operand->type)) total_length += lengths.back();
+  }
+  if (!HasVariableLength(expression->type)) return kMaxScalarLength;
+  if (const auto* text = std::get_if<std::string>(&expression->value))
+    return static_cast<double>(text->size());
+  // Rows that an earlier statement has stored may have strings of any length.
+  if (IsColumn(expression))
+    return lengths_.contains(expression->column) ? lengths_.at(expression->column) : kMaxUnmeasuredLength;
+  if (lengths.empty()) return 0;
+  const double max_length = std::ranges::max(lengths);
+  const auto [constant, index] = GetGrowth(expression);
+  const bool joins_operands =
+      IsCallOf(expression, {Function::kConcat, Function::kConcatOperator, Function::kListValue});
+  if (constant == 1 && !index && !joins_operands) return max_length;
+  double factor = constant;
+  if (index) {
+    const ExpressionPtr& operand = expression->arguments[*index];
+    const auto* count = std::get_if<BigInt>(&operand->value);
+    factor += HasVariableLength(operand->type) ? lengths[*index]
+              : count != nullptr               ? std::abs(count->get_d())
+                                               : kUnboundedLength;
+  }
+  double length = std::max(total_length * factor, max_length);
+  if (IsFormatting(expression)) {
+    static const std::regex kPattern(std::string(kWideSpecifier) + "|" + kDynamicSpecifier);
+    const auto* format = std::get_if<std::string>(&expression->arguments[0]->value);
+    const bool is_narrow = format != nullptr && !std::regex_search(*format, kPattern);
+    length =
+        is_narrow ? length + kMaxNarrowWidth * static_cast<double>(lengths.size() - 1) : kUnboundedLength;
+  }
+  if (length > kMaxUnmeasuredLength) FindOrAppend(long_calls, expression);
+  return length;
+}
+
+void StringMeasurements::BoundOutputs(const PlanPtr& node) {
+  const auto set_length = [&](const PlanColumn& column, double length) {
+    lengths_[column.id] = std::max(lengths_[column.id], length);
+  };
+  if (const auto* scan = node->GetIf<Scan>()) {
+    const auto snapshot = data_.snapshots.find(scan->table);
+    for (size_t index = 0; snapshot != data_.snapshots.end() && index < node->columns.size(); ++index) {
+      const std::vector<ColumnSummary>& columns = snapshot->second.columns;
+      if (scan->column_indexes[index] < columns.size())
+        set_length(node->columns[index],
+                   static_cast<double>(columns[scan->column_indexes[index]].max_length));
+    }
+  } else if (node->GetIf<Project>() != nullptr || node->GetIf<Aggregate>() != nullptr) {
+    std::vector<ExpressionPtr> measured_calls;
+    for (const auto& [column, definition] : GetDefinitions(node))
+      set_length(FindColumn(node, column), BoundLength(definition, measured_calls));
+  }
+}
+
+}  // namespace tercet

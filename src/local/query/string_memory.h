@@ -1,0 +1,32 @@
+// DuckDB evaluates an expression for 2,048 rows at a time, and does not count those strings against its
+// memory limit. A task therefore measures the operands of the functions that can build long strings.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "local/query/size_estimator.h"
+
+namespace tercet {
+
+// For one statement.
+class StringMeasurements {
+ public:
+  // `data` must outlive the object.
+  explicit StringMeasurements(const OwnerData& data) : data_(data) {}
+
+  // Plans whose one DOUBLE value bounds the bytes that some calls of `node` hold at once. Each may be
+  // evaluated if the bytes of the earlier ones are available. Empty if the stored lengths show that all
+  // results are short. Call it for the inputs of `node` first, unless their rows are stored.
+  std::vector<PlanPtr> ListPlans(const PlanPtr& node);
+
+ private:
+  // Appends the calls that can exceed their operands and be long to `long_calls`, inner ones first.
+  double BoundLength(const ExpressionPtr& expression, std::vector<ExpressionPtr>& long_calls) const;
+  void BoundOutputs(const PlanPtr& node);
+
+  const OwnerData& data_;
+  std::map<ColumnId, double> lengths_;  // upper bounds, in bytes
+};
+
+}  // namespace tercet

@@ -1,0 +1,143 @@
+// Guards, long chains of projections, signs of zero and long strings, in a batch whose queries share scans.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+#include "common/duckdb.h"
+#include "tests/compiler/support/reference_comparison.h"
+#include "tests/local/support/example_federation.h"
+#include "tests/local/support/sql_batch.h"
+
+namespace tercet {
+namespace {
+
+using ::testing::HasSubstr;
+
+constexpr const char* kSchema =
+    "CREATE TABLE t (bank INTEGER NOT NULL, k INTEGER, status VARCHAR, amount INTEGER, x DOUBLE);"
+    "CREATE TABLE r (k INTEGER);";
+
+// The amount of a void row overflows when it is multiplied by 100. Its key is not in r.
+class OwnerStatementsTest : public ::testing::Test {
+ protected:
+  OwnerStatementsTest()
+      : federation_(MakeFederation(kSchema,
+                                   "[tables.t]\nowners = ['a', 'b']\nallow_row_level_release = true\n"
+                                   "owner_column = { name = 'bank', values = { a = 1, b = 2 } }\n"
+                                   "[tables.r]\nowners = ['c']\n"),
+                    2) {
+    federation_.SetBucketScale(10'000);
+    reference_.Execute(kSchema);
+    const auto add_rows = [&](const char* table, const char* owner, const std::string& rows) {
+      federation_.AddQuery(table, owner, rows);
+      reference_.Execute(fmt::format("INSERT INTO {} {}", table, rows));
+    };
+    for (const auto& [owner, bank] : {std::pair("a", 1), std::pair("b", 2)}) {
+      add_rows(
+          "t", owner,
+          fmt::format("SELECT {}, i % 4, if(i % 4 = 3, 'void', 'valid'), if(i % 4 = 3, 999999999, i), i / 4 "
+                      "FROM range(12) r(i)",
+                      bank));
+    }
+    add_rows("r", "c", "FROM range(3)");
+  }
+
+  std::vector<SqlResult> RunQueries(const std::vector<std::string>& queries) {
+    return RunSqlBatch(federation_, federation_.GetCatalog(), queries, {});
+  }
+
+  void ExpectReferenceAnswers(const std::vector<std::string>& queries) {
+    const std::vector<SqlResult> results = RunQueries(queries);
+    for (size_t index = 0; index < queries.size(); ++index) {
+      SCOPED_TRACE(queries[index]);
+      EXPECT_EQ(results[index].refusal, std::nullopt);
+      EXPECT_EQ(results[index].answer.error, std::nullopt);
+      EXPECT_TRUE(CompareRows(results[index].answer.rows, reference_.QueryRows(queries[index]),
+                              queries[index].ends_with("ORDER BY 1, 2")));
+    }
+  }
+
+  TestFederation federation_;
+  DuckDbConnection reference_{DuckDbDatabase()};
+};
+
+TEST_F(OwnerStatementsTest, AnInnerFilterGuardsAnOuterOne) {
+  std::vector<std::string> queries = {"SELECT count(*) FROM t", "SELECT k, count(*) FROM t GROUP BY k"};
+  for (const char* guard : {"status NOT IN ('unknown', 'void')", "upper(status) = 'VALID'", "k + 1 < 4",
+                            "k IN (SELECT k FROM r)"}) {
+    for (const char* select :
+         {"count(*) FROM v WHERE c > 600", "k, sum(c) FROM v WHERE c > 600 GROUP BY k",
+          "count(*) FILTER (c > 600) FROM v", "count(*) FROM v, r WHERE c > 600 + r.k",
+          "count(*) FROM v JOIN r ON v.k = r.k AND c > 600", "k, c FROM v WHERE c = 600"})
+      queries.push_back(
+          fmt::format("WITH v AS (SELECT k, amount * 100 c FROM t WHERE {}) SELECT {}", guard, select));
+  }
+  ExpectReferenceAnswers(queries);
+}
+
+TEST_F(OwnerStatementsTest, ACorrelationGuardsTheOperatorsAboveIt) {
+  ExpectReferenceAnswers(
+      {"SELECT count(*) FROM r WHERE EXISTS (SELECT 1 FROM t WHERE t.k = r.k GROUP BY t.k HAVING ln(99 - "
+       "max(amount)) > r.k)",
+       "SELECT count(*) FROM r WHERE NOT EXISTS (FROM (FROM t WHERE t.k = r.k) WHERE amount::TINYINT > 9)",
+       "SELECT count(*) FROM r WHERE k IN (SELECT amount::TINYINT FROM t WHERE t.k = r.k)",
+       "SELECT k, (SELECT count(*) FROM (FROM t WHERE t.k = r.k) WHERE amount * 100 > 300) FROM r",
+       "SELECT k, EXISTS (FROM (FROM t WHERE t.k = r.k) u WHERE EXISTS (FROM r w WHERE w.k = "
+       "u.amount::TINYINT)) "
+       "FROM r"});
+}
+
+TEST_F(OwnerStatementsTest, ChainedProjectionsAreNotExpanded) {
+  std::vector<std::string> queries = {"SELECT k, count(*) FROM t GROUP BY k"};
+  const auto chain = [](const std::string& source, const char* step) {
+    std::string sql = fmt::format("SELECT k, amount % 50 b FROM {}", source);
+    for (int month = 0; month < 18; ++month) sql = fmt::format("SELECT k, {} b FROM ({})", step, sql);
+    return sql;
+  };
+  for (const char* source : {"t", "t JOIN r USING (k)", "(SELECT k, max(amount) amount FROM t GROUP BY k)",
+                             "(FROM t ORDER BY amount LIMIT 4)"}) {
+    for (const char* select : {"SELECT k, max(b) FROM ({}) GROUP BY k", "FROM ({}) ORDER BY 1, 2",
+                               "FROM ({}) ORDER BY b, k LIMIT 2", "SELECT count(*) FROM ({}) WHERE b > 20",
+                               "FROM ({}) QUALIFY rank() OVER (ORDER BY b) = 1"})
+      queries.push_back(fmt::format(fmt::runtime(select), chain(source, "if(b > 9, b - 1, b)")));
+  }
+  queries.push_back(fmt::format("SELECT (SELECT max(b) FROM ({})) FROM r",
+                                chain("t WHERE t.k = r.k", "b::TINYINT + b - b")));
+  ExpectReferenceAnswers(queries);
+}
+
+TEST_F(OwnerStatementsTest, NegativeZeroKeepsItsSign) {
+  const std::string zeros = "(SELECT bank, k, amount, x * (k - 2) * 0 z FROM t WHERE k < 3)";
+  std::vector<std::string> queries;
+  for (const char* rows :
+       {"SELECT k, z FROM {}", "SELECT k, z FROM {} JOIN r USING (k)",
+        "SELECT k, z FROM {} QUALIFY row_number() OVER (PARTITION BY bank, k ORDER BY amount // 100) = 1",
+        "SELECT k, z FROM (FROM {} WHERE bank = 1 ORDER BY k LIMIT 6)"})
+    queries.push_back(fmt::format(fmt::runtime(rows), zeros));
+  for (const SqlResult& result : RunQueries(queries)) {
+    EXPECT_FALSE(result.answer.rows.rows.empty());
+    for (const SqlRow& row : result.answer.rows.rows)
+      EXPECT_EQ(std::signbit(std::get<double>(row[1])), std::get<BigInt>(row[0]) < 2);
+  }
+}
+
+TEST_F(OwnerStatementsTest, StringsBeyondTheMemoryLimitFailOnlyTheirQuery) {
+  std::vector<std::string> queries = {"SELECT count(*) FROM t"};
+  for (const char* text :
+       {"repeat(repeat(repeat(status, 1000), 1000), 1000)", "printf('%999999999d', k)",
+        "printf('%*d', amount, k)",
+        "replace(repeat(repeat(status, 1000), 100), 'v', repeat(repeat(status, 1000), 100))"})
+    queries.push_back(fmt::format("SELECT count(*) FROM t WHERE contains({}, 'z')", text));
+  const std::vector<SqlResult> results = RunQueries(queries);
+  EXPECT_EQ(results[0].answer.rows.rows, std::vector<SqlRow>{{BigInt(24)}});
+  for (size_t index = 1; index < results.size(); ++index)
+    EXPECT_THAT(results[index].answer.error.value_or(""), HasSubstr("memory")) << queries[index];
+  ExpectReferenceAnswers({"SELECT count(*) FROM t WHERE contains(repeat(repeat(status, 1000), 100), 'dvo')",
+                          "SELECT count(*) FROM t WHERE printf('%5000d', k) LIKE '%3'",
+                          "SELECT count(*) FROM t WHERE printf('%*d', k, amount) LIKE '%9'"});
+}
+
+}  // namespace
+}  // namespace tercet
