@@ -14,6 +14,7 @@
 #include "plan/expression_traits.h"
 #include "plan/plan_formatter.h"
 #include "plan/plan_rewriting.h"
+#include "plan/substitution_size.h"
 
 namespace tercet {
 namespace {
@@ -86,7 +87,8 @@ std::vector<ExpressionPtr> MapKeyToInput(const PlanPtr& node, size_t input,
   std::vector<ExpressionPtr> mapped;
   for (const ExpressionPtr& expression : key) {
     if (std::ranges::all_of(GetColumns(expression),
-                            [&](ColumnId column) { return definitions.contains(column); }))
+                            [&](ColumnId column) { return definitions.contains(column); }) &&
+        CanSubstitute({expression}, definitions))
       mapped.push_back(Substitute(expression, definitions));
   }
   return mapped;
