@@ -180,7 +180,7 @@ class RuleRewriter {
     // The rows that satisfy `condition` have enough contributors, or do not depend on the table.
     const auto test_count = [&](const ExpressionPtr& condition, bool requires_contributors) {
       const ExpressionPtr count = count_contributors(MakeConjunction({condition, has_contributor}));
-      const ExpressionPtr is_enough = CompareCount(Function::kGreaterEqual, count, rule.min_count);
+      ExpressionPtr is_enough = CompareCount(Function::kGreaterEqual, count, rule.min_count);
       if (requires_contributors) return is_enough;
       const ExpressionPtr relevant_count = shows_absence ? count_contributors(condition) : count;
       return MakePredicate(Function::kOr, {is_enough, CompareCount(Function::kEqual, relevant_count, 0)});

@@ -82,7 +82,7 @@ std::optional<std::set<Source>> JoinLinks::FindRankPartition(const std::set<Colu
       if (graph_.HasManyValues(source.origin)) compared.insert(source.origin.scan_id);
     }
     if (!link.is_inequality || compared.size() < 2 || !Intersects(compared, scans)) continue;
-    const std::set<Source> partition = graph_.ListEquatedSources(compared);
+    std::set<Source> partition = graph_.ListEquatedSources(compared);
     // The matches of a unique key are the details of one row.
     if (!Intersects(graph_.ListScansWithUniqueKey(partition, /*requires_many_values=*/true), compared))
       return partition;

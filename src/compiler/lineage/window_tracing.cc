@@ -25,8 +25,7 @@ Resolution LineageTracer::GetWindowResolution(const WindowCall& window_call, con
   if (call.function == Function::kPercentRank || call.function == Function::kCumeDist)
     return Resolution(MakeDecimalType(5, 4));
   if (call.function == Function::kNtile) return GetCountResolution({});
-  const Resolution argument =
-      IsCount(call) ? Resolution() : MergeExactResolutions(TraceValues(call.arguments));
+  Resolution argument = IsCount(call) ? Resolution() : MergeExactResolutions(TraceValues(call.arguments));
   if (call.function == Function::kSum && argument.IsExact() && (!frame.start || !frame.end)) {
     // Each row can add any amount, so only a share of the total has buckets.
     return argument.Scale(std::numeric_limits<float>::max());

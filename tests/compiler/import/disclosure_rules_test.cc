@@ -1,5 +1,6 @@
 #include "compiler/import/disclosure_rules.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "common/error.h"
@@ -66,7 +67,7 @@ TEST(DisclosureRulesTest, RefusesEveryAggregateWithSeveralGroupingSets) {
   for (const std::string grouping : {"ROLLUP (currency)", "CUBE (currency, product_type)", "ROLLUP (bank_id)",
                                      "GROUPING SETS ((currency), (product_type))"}) {
     for (const std::string call : {"count(*)", "count(DISTINCT counterparty_id)", "median(interest_rate)"}) {
-      EXPECT_THAT([&] { QueryUnderRule("SELECT " + call + " FROM loans GROUP BY " + grouping); },
+      EXPECT_THAT([&] { QueryUnderRule(fmt::format("SELECT {} FROM loans GROUP BY {}", call, grouping)); },
                   testing::ThrowsMessage<UserError>(HasSubstr("run each level as a query")))
           << call << " per " << grouping;
     }

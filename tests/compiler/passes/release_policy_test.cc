@@ -367,8 +367,8 @@ TEST(ReleasePolicyTest, AcceptsGroupsByCoarseResultsOfCalls) {
   for (const std::string group : {
            "dense_rank() OVER (ORDER BY year(origination_date))",
            "sum(outstanding_amount) OVER (ORDER BY loan_id) > 1e9",
-           "floor(10 * sum(outstanding_amount) OVER (ORDER BY outstanding_amount) / sum(outstanding_amount) "
-           "OVER ())",
+           ("floor(10 * sum(outstanding_amount) OVER (ORDER BY outstanding_amount) / sum(outstanding_amount) "
+            "OVER ())"),
            "10 * row_number() OVER (ORDER BY interest_rate) // count(*) OVER ()",
            "sum((days_past_due > 90)::INTEGER) OVER (ORDER BY loan_id ROWS 11 PRECEDING)",
            "lag(currency) OVER (PARTITION BY counterparty_id ORDER BY loan_id)",
@@ -393,8 +393,9 @@ TEST(ReleasePolicyTest, RefusesGroupsByLabelsOfHiddenValues) {
       "(SELECT range AS id FROM range(5000)) i JOIN (SELECT range AS label FROM range(5000)) "
       "l ON id = label";
   for (const std::string& sql : std::vector<std::string>{
-           "SELECT sum(interest_rate) FROM loans, (VALUES (0)) o(shift), range(5000) WHERE loan_id - range = "
-           "shift GROUP BY range",
+           ("SELECT sum(interest_rate) FROM loans, (VALUES (0)) o(shift), range(5000) WHERE loan_id - range "
+            "= "
+            "shift GROUP BY range"),
            "SELECT sum(interest_rate) FROM loans, range(5000) WHERE loan_id // 2 = range GROUP BY range",
            "SELECT sum(interest_rate) FROM loans, range(5000) WHERE loan_id::VARCHAR LIKE range::VARCHAR "
            "GROUP BY range",

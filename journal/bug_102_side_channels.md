@@ -1,0 +1,17 @@
+# Bug 102: errors, overflows, timing and ties tell facts about one customer
+
+**Found by** an independent reading of the admitted limits, by a model. **Open**, but for the parts that bugs 96, 98 and 99 fixed: sizes of one repeated row or one name, unmatched rows under a rule, and totals of grouping sets.
+
+| Part | Why it stays |
+| --- | --- |
+| The error class | The recipient must learn that its query has no answer, so a query that fails on one row gives one bit. Ignoring the row gives a wrong answer. Refusing calls that can fail refuses `amount * rate` without `ranges`, since an overflow serves as well as a cast. Under a disclosure rule, each missing row already gives such a bit |
+| A public partition overflow | A rerun needs all parties, so they learn of it. Without it, each partition would be padded to the whole table. Seeding the first hash would keep chosen keys from forcing it, but segments are clustered by that hash when they are loaded, before any seed exists. A cached index's old error needs the same rerun |
+| Timing | Hiding it takes a fixed duration for each owner's stage. That is a new feature, and the duration would have to cover the worst filter and the slowest worker |
+| The order of ties | An answer must be a function of its inputs, so some columns must break ties. Only a random order hides them. `approve` says so |
+| A size that is mostly one large customer's; noise that adds up | Withholding such a bound tells that it is one customer's ([row_level_check.md](row_level_check.md)). The default setting publishes no such size |
+| A total minus the released rows; negligible contributors | Removing further rows to protect a removed one needs all answers that the recipient has, which is a new feature. `max_percent` covers weights in sums |
+| Index shares after `snapshot drop` | One party's shares are uniformly random, and no batch can read them again, since their key names the snapshot. Deleting `runtime/cache/` is safe at any time |
+
+These are arguments from the design; no implementation was tried.
+
+**Test.** `disclosure_checks.error_class_under_rule`, which is expected to fail.
