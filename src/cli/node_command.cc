@@ -7,6 +7,7 @@
 
 #include "cli/commands.h"
 #include "cli/log_format.h"
+#include "common/allocation_retry.h"
 #include "server/node/node.h"
 
 namespace tercet {
@@ -26,6 +27,7 @@ void RunNode(const std::filesystem::path& config_path) {
   const NodeConfig config = LoadNodeConfig(config_path);
   SetLogfmtPattern(fmt::format("{}/{}", config.organization, config.name));
   const std::unique_ptr<Node> node = StartNode(config, {.owns_process = true});
+  RetrySmallAllocations();
   int signal_number = 0;
   sigwait(&signals, &signal_number);
   spdlog::info("event=node_stopping signal={}", signal_number);

@@ -1,22 +1,22 @@
 #include "common/duckdb.h"
 
-#include <arrow-adbc/adbc.h>
+#include <arrow-adbc/adbc.h>  // defines ArrowArray and ArrowSchema
 #include <fmt/ranges.h>
 
 #include <algorithm>
 #include <array>
+#include <deque>
 
+#include "common/duckdb_api.h"
 #include "common/error.h"
 #include "common/row_literal.h"
-
-// The entry point of DuckDB's ADBC driver. Linking to it lets the dynamic loader find libduckdb.so.
-// NOLINTNEXTLINE(readability-identifier-naming)
-extern "C" AdbcStatusCode duckdb_adbc_init(int version, void* driver, AdbcError* error);
 
 namespace tercet {
 namespace {
 
-// ADBC status codes do not tell DuckDB's exception types apart, but each message starts with its type.
+namespace api = duckdb_api;
+
+// Each message starts with the type of DuckDB's exception.
 DuckDbErrorKind ClassifyError(std::string_view message) {
   using enum DuckDbErrorKind;
   static constexpr auto kPrefixes = std::to_array<std::pair<std::string_view, DuckDbErrorKind>>({
@@ -44,7 +44,6 @@ DuckDbErrorKind ClassifyError(std::string_view message) {
       {"Out of Memory Error", kOutOfMemory},
       {"IO Error", kEnvironment},
       {"FATAL Error", kEnvironment},
-      {"ADBC Error", kEnvironment},
   });
   for (const auto& [prefix, kind] : kPrefixes) {
     if (message.starts_with(prefix)) return kind;
@@ -52,39 +51,29 @@ DuckDbErrorKind ClassifyError(std::string_view message) {
   return kUnclassified;
 }
 
-// Calls an ADBC function, whose last parameter receives the error, and throws if it fails.
-template <typename Function, typename... Arguments>
-void CallAdbc(Function function, Arguments... arguments) {
-  AdbcError error{};
-  const AdbcStatusCode status = function(arguments..., &error);
-  const std::string message = error.message != nullptr ? error.message : "";
-  if (error.release != nullptr) error.release(&error);
-  if (status == ADBC_STATUS_OK) return;
-  throw DuckDbError(message.empty() ? fmt::format("ADBC Error: a call failed with status {}", status)
-                                    : message);
+// A call fails without a message only if it cannot allocate.
+[[noreturn]] void FailCall(const char* message) {
+  if (message != nullptr && *message != '\0') throw DuckDbError(message);
+  throw DuckDbError("a call of DuckDB failed without a message", DuckDbErrorKind::kEnvironment);
 }
 
-const AdbcDriver& GetDriver() {
-  static const AdbcDriver kDriver = [] {
-    AdbcDriver driver{};
-    CallAdbc(duckdb_adbc_init, ADBC_VERSION_1_1_0, &driver);
-    return driver;
-  }();
-  return kDriver;
-}
-
-// Owns an ADBC database, connection or statement, which the driver function `kRelease` releases.
-template <typename Handle, auto kRelease>
-struct AdbcHandle {
-  AdbcHandle() = default;
-  AdbcHandle(const AdbcHandle&) = delete;
-  AdbcHandle& operator=(const AdbcHandle&) = delete;
-  ~AdbcHandle() {
-    if (handle.private_data != nullptr) (GetDriver().*kRelease)(&handle, nullptr);
+template <void (*kDestroy)(api::Handle*)>
+struct OwnedHandle {
+  explicit OwnedHandle(api::Handle owned = nullptr) : handle(owned) {}
+  OwnedHandle(const OwnedHandle&) = delete;
+  OwnedHandle& operator=(const OwnedHandle&) = delete;
+  ~OwnedHandle() {
+    if (handle != nullptr) kDestroy(&handle);
   }
 
-  Handle handle{};
+  api::Handle handle;
 };
+
+void CheckExport(api::Handle error_data) {
+  const OwnedHandle<api::DestroyError> error(error_data);
+  if (error.handle != nullptr)
+    throw DuckDbError(api::GetErrorMessage(error.handle), DuckDbErrorKind::kEnvironment);
+}
 
 std::vector<std::pair<std::string, std::string>> ListSettings(const DuckDbOptions& options) {
   std::vector<std::pair<std::string, std::string>> settings = {
@@ -132,14 +121,18 @@ std::vector<std::string> ListAllowedOptimizers() {
 DuckDbError::DuckDbError(const std::string& message)
     : std::runtime_error(message), kind_(ClassifyError(message)) {}
 
-struct DuckDbDatabase::State : AdbcHandle<AdbcDatabase, &AdbcDriver::DatabaseRelease> {};
+struct DuckDbDatabase::State : OwnedHandle<api::CloseDatabase> {};
 
 DuckDbDatabase::DuckDbDatabase(const DuckDbOptions& options) : state_(std::make_shared<State>()) {
-  CallAdbc(GetDriver().DatabaseNew, &state_->handle);
+  OwnedHandle<api::DestroyConfig> config;
+  if (api::CreateConfig(&config.handle) != 0) FailCall(nullptr);
   for (const auto& [name, value] : ListSettings(options)) {
-    CallAdbc(GetDriver().DatabaseSetOption, &state_->handle, name.c_str(), value.c_str());
+    if (api::SetConfig(config.handle, name.c_str(), value.c_str()) != 0) FailCall(nullptr);
   }
-  CallAdbc(GetDriver().DatabaseInit, &state_->handle);
+  if (char* message = nullptr; api::OpenDatabase(nullptr, &state_->handle, config.handle, &message) != 0) {
+    const std::unique_ptr<char, void (*)(void*)> owner(message, api::FreeMemory);
+    throw DuckDbError(message != nullptr ? message : "cannot open a database", DuckDbErrorKind::kEnvironment);
+  }
   DuckDbConnection connection(*this);
   static const std::vector<std::string> kOptimizers = ListOptimizers(connection);
   std::vector<std::string> disabled_optimizers = kOptimizers;
@@ -152,27 +145,28 @@ DuckDbDatabase::DuckDbDatabase(const DuckDbOptions& options) : state_(std::make_
 }
 
 struct ResultStream::State {
-  ~State() {
-    if (stream.release != nullptr) stream.release(&stream);
-  }
+  ~State() { api::DestroyResult(&result); }
 
-  void CheckStatus(int status) {
-    if (status == 0) return;
-    const char* message = stream.get_last_error(&stream);
-    throw DuckDbError(message != nullptr ? message : "ADBC Error: cannot convert a query result to Arrow");
-  }
-
-  AdbcHandle<AdbcStatement, &AdbcDriver::StatementRelease> statement;
-  ArrowArrayStream stream{};  // empty if the SQL text had no statement
+  OwnedHandle<api::DestroyPreparedStatement> statement;
+  api::Result result{};
+  bool has_ended = true;  // also if the SQL text had no statement
   std::vector<std::string> names;
   std::vector<SqlType> types;
   std::vector<ColumnLayout> layouts;
 };
 
 ResultStream::ResultStream(std::unique_ptr<State> state) : state_(std::move(state)) {
-  if (state_->stream.release == nullptr) return;
+  if (state_->has_ended) return;
+  std::deque<OwnedHandle<api::DestroyType>> owned_types;
+  std::vector<api::Handle> types;
+  std::vector<const char*> names;
+  for (uint64_t column = 0; column < api::CountColumns(&state_->result); ++column) {
+    types.push_back(owned_types.emplace_back(api::CopyColumnType(&state_->result, column)).handle);
+    names.push_back(api::GetColumnName(&state_->result, column));
+  }
+  const OwnedHandle<api::DestroyArrowOptions> options(api::CopyArrowOptions(&state_->result));
   ArrowSchema schema{};
-  state_->CheckStatus(state_->stream.get_schema(&state_->stream, &schema));
+  CheckExport(api::ExportSchema(options.handle, types.data(), names.data(), types.size(), &schema));
   const std::unique_ptr<ArrowSchema, void (*)(ArrowSchema*)> releaser(&schema, schema.release);
   for (const ArrowSchema* child : std::span(schema.children, schema.n_children)) {
     state_->names.emplace_back(child->name);
@@ -189,23 +183,27 @@ const std::vector<std::string>& ResultStream::GetColumnNames() const { return st
 const std::vector<SqlType>& ResultStream::GetColumnTypes() const { return state_->types; }
 
 std::optional<ResultBatch> ResultStream::ReadBatch() {
-  if (state_->stream.release == nullptr) return std::nullopt;
+  if (state_->has_ended) return std::nullopt;
+  const OwnedHandle<api::DestroyChunk> chunk(api::FetchChunk(state_->result));
+  if (chunk.handle == nullptr) {
+    const char* message = api::GetResultError(&state_->result);
+    if (message != nullptr && *message != '\0') FailCall(message);
+    state_->has_ended = true;  // DuckDB reports an error if it is asked again after the end
+    return std::nullopt;
+  }
+  const OwnedHandle<api::DestroyArrowOptions> options(api::CopyArrowOptions(&state_->result));
   ArrowArray array{};
-  state_->CheckStatus(state_->stream.get_next(&state_->stream, &array));
-  if (array.release != nullptr) return ResultBatch(array, state_->layouts);
-  // DuckDB reports an error if it is asked again after the end.
-  state_->stream.release(&state_->stream);
-  return std::nullopt;
+  CheckExport(api::ExportChunk(options.handle, chunk.handle, &array));
+  return ResultBatch(array, state_->layouts);
 }
 
 struct DuckDbConnection::State {
   DuckDbDatabase database;
-  AdbcHandle<AdbcConnection, &AdbcDriver::ConnectionRelease> connection;
+  OwnedHandle<api::CloseConnection> connection{nullptr};
 };
 
 DuckDbConnection::DuckDbConnection(const DuckDbDatabase& database) : state_(new State{database}) {
-  CallAdbc(GetDriver().ConnectionNew, &state_->connection.handle);
-  CallAdbc(GetDriver().ConnectionInit, &state_->connection.handle, &database.state_->handle);
+  if (api::OpenConnection(database.state_->handle, &state_->connection.handle) != 0) FailCall(nullptr);
 }
 
 DuckDbConnection::DuckDbConnection(DuckDbConnection&&) noexcept = default;
@@ -240,11 +238,19 @@ RowSet DuckDbConnection::QueryRows(const std::string& sql) {
 
 ResultStream DuckDbConnection::StreamQuery(const std::string& sql) {
   Check(sql.find('\0') == std::string::npos, "SQL text contains a NUL byte");
+  api::Handle connection = state_->connection.handle;
+  OwnedHandle<api::DestroyExtractedStatements> statements;
+  const uint64_t statement_count = api::ExtractStatements(connection, sql.c_str(), &statements.handle);
+  if (const char* message = api::GetExtractionError(statements.handle)) FailCall(message);
   auto state = std::make_unique<ResultStream::State>();
-  AdbcStatement* statement = &state->statement.handle;
-  CallAdbc(GetDriver().StatementNew, &state_->connection.handle, statement);
-  CallAdbc(GetDriver().StatementSetSqlQuery, statement, sql.c_str());
-  CallAdbc(GetDriver().StatementExecuteQuery, statement, &state->stream, nullptr);
+  for (uint64_t index = 0; index < statement_count; ++index) {
+    if (index > 0) state = std::make_unique<ResultStream::State>();
+    if (api::PrepareStatement(connection, statements.handle, index, &state->statement.handle) != 0)
+      FailCall(api::GetPreparationError(state->statement.handle));
+    const auto execute = index + 1 < statement_count ? api::ExecuteStatement : api::StreamStatement;
+    if (execute(state->statement.handle, &state->result) != 0) FailCall(api::GetResultError(&state->result));
+    state->has_ended = false;
+  }
   return ResultStream(std::move(state));
 }
 
@@ -267,21 +273,11 @@ void DuckDbConnection::InsertRows(std::string_view table, const std::vector<SqlT
   }
 }
 
-void DuckDbConnection::Cancel() { GetDriver().ConnectionCancel(&state_->connection.handle, nullptr); }
+void DuckDbConnection::Cancel() { api::InterruptConnection(state_->connection.handle); }
 
 }  // namespace tercet
 
 #ifdef __SANITIZE_ADDRESS__
-// When a statement fails, DuckDB 1.5.1's StatementExecuteQuery compares the error message after freeing it.
-// Only the status code depends on that comparison; the message that Tercet reads is copied before.
-// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
-extern "C" const char* __asan_default_suppressions() {
-  return "interceptor_via_fun:duckdb_adbc::StatementExecuteQuery";
-}
-
-// DuckDB leaks some states of lists and quantiles. Its calls of std::vector<long> resolve to this
-// executable's instantiation, where the stack trace ends.
-extern "C" const char* __lsan_default_suppressions() {
-  return "leak:libduckdb.so\nleak:std::vector<long, std::allocator<long> >::_M_realloc_append\n";
-}
+// DuckDB leaks some states of lists and quantiles.
+extern "C" const char* __lsan_default_suppressions() { return "leak:libduckdb.so\n"; }
 #endif

@@ -1,4 +1,4 @@
-// Embedded DuckDB, used through ADBC and the Arrow C data interface.
+// Embedded DuckDB, used through its C interface and the Arrow C data interface.
 #pragma once
 
 #include <cstdint>

@@ -10,7 +10,7 @@ import argparse
 import itertools
 import re
 import sys
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import cache
@@ -278,19 +278,11 @@ class Checker:
         for event in self.events:
             if event.exit_code not in (None, 0, EXIT_REFUSED, EXIT_UNAVAILABLE):
                 yield Violation("crash", f"`{event.operation}` exited with {event.exit_code}: {event.error}")
-        # A worker without memory may abort, as if the kernel had killed it: once for each such fault.
-        permitted_aborts = Counter(
-            f"{event.request['target']} was killed by signal 6 (Aborted)"
-            for event in self.select_events("fault")
-            if event.request["kind"] == "low_memory"
-        )
         # The supervisor logs only the exits that it did not cause.
         for node_exit in re.findall(
             r'[^\s"]+ (?:was killed by|exited with) [^",\n]+', self.select_events("end")[0].output
         ):
-            permitted_aborts[node_exit] -= 1
-            if permitted_aborts[node_exit] < 0:
-                yield Violation("crash", node_exit)
+            yield Violation("crash", node_exit)
 
 
 def main() -> None:

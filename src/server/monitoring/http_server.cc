@@ -76,6 +76,23 @@ HttpResponse CallHandler(const HttpHandler& handler, const httplib::Request& req
   }
 }
 
+// httplib::ThreadPool adds threads on demand, and the listener's thread does not handle a failure of that.
+class ConnectionQueue : public httplib::TaskQueue {
+ public:
+  bool enqueue(std::function<void()> serve) override {
+    try {
+      return pool_.enqueue(std::move(serve));
+    } catch (const std::system_error&) {
+      return true;  // the connection is queued already, and waits for one of the existing threads
+    }
+  }
+
+  void shutdown() override { pool_.shutdown(); }
+
+ private:
+  httplib::ThreadPool pool_{kIdleThreadCount, kMaxThreadCount, kMaxQueuedConnectionCount};
+};
+
 }  // namespace
 
 struct HttpServer::State {
@@ -87,9 +104,7 @@ HttpServer::HttpServer(const std::string& address, const std::optional<Credentia
                        HttpHandler handler)
     : state_(std::make_unique<State>(CreateServer(credentials))) {
   httplib::Server& server = *state_->server;
-  server.new_task_queue = [] {
-    return new httplib::ThreadPool(kIdleThreadCount, kMaxThreadCount, kMaxQueuedConnectionCount);
-  };
+  server.new_task_queue = [] { return new ConnectionQueue(); };
   // The default, SO_REUSEPORT, would let two nodes share a port without an error.
   server.set_socket_options(
       [](socket_t socket) { httplib::set_socket_opt(socket, SOL_SOCKET, SO_REUSEADDR, 1); });

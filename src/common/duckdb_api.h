@@ -1,0 +1,63 @@
+// The part of DuckDB's stable C interface that Tercet uses. The libduckdb package has no header.
+#pragma once
+
+#include <cstdint>
+
+struct ArrowArray;
+struct ArrowSchema;
+
+namespace tercet::duckdb_api {
+
+using Handle = void*;  // each handle of the interface is a pointer to an opaque struct
+using State = int;     // 0 for success
+
+// duckdb_result. Only DuckDB reads its fields.
+struct Result {
+  uint64_t deprecated_counts[3];
+  void* deprecated_pointers[2];
+  void* internal_data;
+};
+
+extern "C" {
+State CreateConfig(Handle* config) asm("duckdb_create_config");
+State SetConfig(Handle config, const char* name, const char* value) asm("duckdb_set_config");
+void DestroyConfig(Handle* config) asm("duckdb_destroy_config");
+State OpenDatabase(const char* path, Handle* database, Handle config, char** error) asm("duckdb_open_ext");
+void CloseDatabase(Handle* database) asm("duckdb_close");
+void FreeMemory(void* memory) asm("duckdb_free");
+
+State OpenConnection(Handle database, Handle* connection) asm("duckdb_connect");
+void InterruptConnection(Handle connection) asm("duckdb_interrupt");
+void CloseConnection(Handle* connection) asm("duckdb_disconnect");
+
+uint64_t ExtractStatements(Handle connection, const char* sql,
+                           Handle* statements) asm("duckdb_extract_statements");
+const char* GetExtractionError(Handle statements) asm("duckdb_extract_statements_error");
+void DestroyExtractedStatements(Handle* statements) asm("duckdb_destroy_extracted");
+State PrepareStatement(Handle connection, Handle statements, uint64_t index,
+                       Handle* prepared) asm("duckdb_prepare_extracted_statement");
+const char* GetPreparationError(Handle prepared) asm("duckdb_prepare_error");
+void DestroyPreparedStatement(Handle* prepared) asm("duckdb_destroy_prepare");
+
+State ExecuteStatement(Handle prepared, Result* result) asm("duckdb_execute_prepared");
+State StreamStatement(Handle prepared, Result* result) asm("duckdb_execute_prepared_streaming");
+const char* GetResultError(Result* result) asm("duckdb_result_error");
+uint64_t CountColumns(Result* result) asm("duckdb_column_count");
+const char* GetColumnName(Result* result, uint64_t column) asm("duckdb_column_name");
+Handle CopyColumnType(Result* result, uint64_t column) asm("duckdb_column_logical_type");
+void DestroyType(Handle* type) asm("duckdb_destroy_logical_type");
+Handle FetchChunk(Result result) asm("duckdb_fetch_chunk");
+void DestroyChunk(Handle* chunk) asm("duckdb_destroy_data_chunk");
+void DestroyResult(Result* result) asm("duckdb_destroy_result");
+
+Handle CopyArrowOptions(Result* result) asm("duckdb_result_get_arrow_options");
+void DestroyArrowOptions(Handle* options) asm("duckdb_destroy_arrow_options");
+// Both return an error's data, or null.
+Handle ExportSchema(Handle options, Handle* types, const char** names, uint64_t column_count,
+                    ArrowSchema* schema) asm("duckdb_to_arrow_schema");
+Handle ExportChunk(Handle options, Handle chunk, ArrowArray* array) asm("duckdb_data_chunk_to_arrow");
+const char* GetErrorMessage(Handle error) asm("duckdb_error_data_message");
+void DestroyError(Handle* error) asm("duckdb_destroy_error_data");
+}
+
+}  // namespace tercet::duckdb_api
