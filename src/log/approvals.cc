@@ -60,7 +60,7 @@ void Approvals::StoreApproval(const LogEntry& entry, const ApprovalRecord& recor
   decision.order = {record.base_index, record.start_nanoseconds};
   Approval& approval = decision.approvals[record.policy_hash];
   bool is_continued = approval.first_index != 0 && !approval.IsExpiredAt(entry.unix_time);
-  if (format >= 3) is_continued &= !approval.is_replaced && !PinsOwnSnapshots(approval);
+  if (format >= 3) is_continued &= !approval.is_replaced && !approval.is_ended && !PinsOwnSnapshots(approval);
   for (auto& [policy_hash, earlier] : decision.approvals) earlier.is_replaced = true;
   approval = {.owner = owner,
               .recipient = record.recipient,
@@ -168,6 +168,10 @@ void Approvals::ApplyRecord(const LogEntry& entry, const CarryOverRecord& record
     Approval& copy = decisions_.at({owner, sql_hash, recipient}).approvals[record.policy_hash] = *source;
     copy.policy_hash = record.policy_hash;
   }
+  for (const auto& [sql_hash, recipient, policy_hash] : record.ended_approvals) {
+    if (FindApproval(owner, sql_hash, recipient, policy_hash) != nullptr)
+      decisions_.at({owner, sql_hash, recipient}).approvals.at(policy_hash).is_ended = true;
+  }
 }
 
 const Approval* Approvals::FindApproval(const std::string& owner, const std::string& sql_hash,
@@ -176,7 +180,8 @@ const Approval* Approvals::FindApproval(const std::string& owner, const std::str
   const auto decision = decisions_.find({owner, sql_hash, recipient});
   if (decision == decisions_.end()) return nullptr;
   const auto approval = decision->second.approvals.find(policy_hash);
-  if (approval == decision->second.approvals.end() || (format >= 3 && approval->second.is_replaced))
+  if (approval == decision->second.approvals.end() || approval->second.is_ended ||
+      (format >= 3 && approval->second.is_replaced))
     return nullptr;
   return &approval->second;
 }
@@ -199,7 +204,8 @@ std::vector<const Approval*> Approvals::ListApprovals(const std::string& policy_
   std::vector<const Approval*> approvals;
   for (const auto& [key, decision] : decisions_) {
     for (const auto& [approved_policy_hash, approval] : decision.approvals) {
-      if (!approval.is_replaced && (policy_hash.empty() || approved_policy_hash == policy_hash))
+      if (!approval.is_replaced &&
+          (policy_hash.empty() || (approved_policy_hash == policy_hash && !approval.is_ended)))
         approvals.push_back(&approval);
     }
   }

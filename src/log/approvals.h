@@ -22,6 +22,7 @@ struct Approval {
   uint64_t first_index = 0;  // the text has been approved without interruption since this entry
   int64_t unix_time = 0;
   bool is_replaced = false;  // by a later approval under another policy; only format 2 still applies it
+  bool is_ended = false;     // another policy has been in force since
 
   bool IsExpiredAt(int64_t time) const { return terms.expiry_time != 0 && terms.expiry_time <= time; }
 };
@@ -53,7 +54,7 @@ class Approvals {
   bool HasWithdrawn(const std::string& owner, const CommandOrder& order) const {
     return withdrawals_.contains({owner, order});
   }
-  // An empty `policy_hash` lists those of every policy.
+  // An empty `policy_hash` lists those of every policy, with the ended ones.
   std::vector<const Approval*> ListApprovals(const std::string& policy_hash) const;
 
  private:

@@ -233,7 +233,7 @@ void LogState::ApplyRecord(const LogEntry& entry, BatchRecord record) {
   CheckBatchId(author, record);
   CheckVersions(record.versions, record.policy_hash);
   CheckOneBindingPerTemplate(record);
-  if (policy_changes_.IsReplaced(parties_[0], record.policy_hash))
+  if (policy_changes_.IsReplaced(parties_[0], record.policy_hash, format_))
     throw UserError("the policy has been replaced");
   if (!record.rerun_of.empty()) CheckRerun(*this, author, record);
   LoggedBatch batch{.log_index = entry.position.index,
@@ -243,6 +243,7 @@ void LogState::ApplyRecord(const LogEntry& entry, BatchRecord record) {
                     .original_id = record.rerun_of};
   for (size_t query = 0; query < record.queries.size(); ++query)
     batch.outcomes.push_back(AdmitQuery(entry, record, query));
+  batch.format = format_;
   if (format_ >= 3) {
     batch.storage_key += "-" + entry.position.hash.substr(0, kStorageHashLength);
   } else if (const LoggedBatch* original = FindFormat2Original(*this, author, record)) {
@@ -303,7 +304,9 @@ void LogState::ApplyRecord(const LogEntry& entry, const OutputRecord& record) {
 void LogState::ApplyRecord(const LogEntry& entry, const TerminationRecord& record) {
   LoggedBatch& batch = GetBatch(record.batch_id);
   const std::string& author = entry.statement.author;
-  if (!record.failure && author != batch.submitter && author != batch.record->recipient) {
+  const bool is_orphaned = format_ >= 3 && policy_changes_.HasLeft(batch.submitter) &&
+                           policy_changes_.HasLeft(batch.record->recipient);
+  if (!record.failure && author != batch.submitter && author != batch.record->recipient && !is_orphaned) {
     throw UserError(
         fmt::format("only the submitter or the recipient of batch {} may cancel it", record.batch_id));
   }
@@ -333,17 +336,17 @@ void LogState::ApplyRecord(const LogEntry& entry, const OverflowRecord& record) 
 }
 
 void LogState::ApplyRecord(const LogEntry& entry, const PolicyRecord& record) {
-  policy_changes_.ApplyRecord(entry, record);
+  policy_changes_.ApplyRecord(entry, record, format_);
 }
 
 void LogState::ApplyRecord(const LogEntry& entry, const CarryOverRecord& record) {
+  policy_changes_.ApplyRecord(entry, record);
   for (const uint64_t version : record.versions) {
     const auto snapshot = snapshots_.find(version);
     if (snapshot != snapshots_.end() && snapshot->second.owner == entry.statement.author)
       snapshot->second.policy_hashes.insert(record.policy_hash);
   }
   approvals_.ApplyRecord(entry, record);
-  policy_changes_.CompleteCarryOver(entry.statement.author, record.policy_hash);
 }
 
 void LogState::ApplyRecord(const LogEntry& entry, const PurgeRecord& record) {
@@ -494,7 +497,10 @@ RunHistories LogState::ListRunHistories(const ApprovedQuery& query, const std::s
 
 std::set<uint64_t> LogState::ListVersionsPinnedByApprovals(const std::string& policy_hash) const {
   std::set<uint64_t> pinned_versions;
-  for (const Approval* approval : approvals_.ListApprovals(policy_hash)) {
+  for (const Approval* approval : approvals_.ListApprovals("")) {
+    if (approval->is_ended ||
+        (approval->policy_hash != policy_hash && policy_changes_.HasLeft(approval->owner)))
+      continue;
     std::set<uint64_t> versions;
     for (const auto& [table, parts] : approval->query.required_versions) {
       for (const auto& [owner, version] : parts) versions.insert(version);

@@ -54,6 +54,7 @@ struct LoggedBatch {
   std::vector<QueryOutcome> outcomes;  // parallel to record->queries
   int64_t unix_time = 0;
   bool is_purged = false;
+  int format = 0;  // of the log when the batch was accepted
   // Starts the names of the batch's files. From format 3 on it includes the entry's hash, since a log that
   // was recovered from a shorter copy reuses the lost entries' indexes.
   std::string storage_key;
@@ -96,7 +97,7 @@ bool IsParticipant(const BatchRecord& batch, const ComputingParties& parties,
 // Not thread-safe.
 class LogState {
  public:
-  explicit LogState(ComputingParties parties) : parties_(std::move(parties)) {}
+  explicit LogState(ComputingParties parties) : parties_(std::move(parties)), policy_changes_(parties_) {}
   LogState(const LogState&) = delete;
   LogState& operator=(const LogState&) = delete;
 
@@ -114,7 +115,8 @@ class LogState {
   bool IsSnapshotDropped(const std::string& owner, const std::string& snapshot_id) const;
   // The ID of an unfinished batch that reads the snapshot.
   std::optional<std::string> FindPinningBatch(uint64_t version) const;
-  // The versions that any owner's approval under `policy_hash` requires now. They can still be dropped.
+  // The versions that any owner's approval requires now under `policy_hash`, or may yet be carried over to
+  // require. They can still be dropped.
   std::set<uint64_t> ListVersionsPinnedByApprovals(const std::string& policy_hash) const;
   // Of each table part, the last snapshot in its DeliveryOrder, or the one for `business_date`, if it is
   // valid under `policy_hash`.
@@ -169,6 +171,9 @@ class LogState {
   void ApplyRecord(const LogEntry& entry, const OverflowRecord& record);
   void ApplyRecord(const LogEntry& entry, const PolicyRecord& record);
   void ApplyRecord(const LogEntry& entry, const CarryOverRecord& record);
+  void ApplyRecord(const LogEntry& entry, const DepartureRecord& record) {
+    policy_changes_.ApplyRecord(entry, record);
+  }
   void ApplyRecord(const LogEntry& entry, const PurgeRecord& record);
   void ApplyRecord(const LogEntry& entry, SizeRecord record) {
     size_records_.ApplyRecord(entry, std::move(record));

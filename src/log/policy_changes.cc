@@ -1,25 +1,84 @@
 #include "log/policy_changes.h"
 
+#include <algorithm>
+
 #include "common/error.h"
 
 namespace tercet {
 
-void PolicyChanges::ApplyRecord(const LogEntry& entry, const PolicyRecord& record) {
+void PolicyChanges::ApplyRecord(const LogEntry& entry, const PolicyRecord& record, int format) {
   const std::string& author = entry.statement.author;
-  if (record.base_index < last_indexes_[author])
+  if (record.base_index < GetHistory(author).decision_index)
     throw UserError("another decision on the policy was made at the same time; see `tercet policy show`");
   if (!record.change_id.empty() && !record.voters.contains(author))
     throw UserError(author + " has no vote on this change");
-  last_indexes_[author] = entry.position.index;
+  histories_[author].decision_index = entry.position.index;
   votes_.erase(author);
   if (record.change_id.empty()) return;
   votes_[author] = record;
-  if (!ListMissingVoters(record).empty()) return;
+  if (ListMissingVoters(record).empty()) AdoptChange(entry, record, format);
+}
+
+void PolicyChanges::AdoptChange(const LogEntry& entry, const PolicyRecord& record, int format) {
+  has_changes_ = true;
   for (const std::string& voter : record.voters) {
-    adoptions_[voter].push_back(std::move(votes_.extract(voter).mapped()));
-    last_indexes_[voter] = entry.position.index;
-    pending_carry_overs_.insert(voter);
+    History& history = histories_[voter];
+    history.adoptions.push_back(
+        {entry.position.index, entry.unix_time, std::move(votes_.extract(voter).mapped())});
+    const PolicyRecord& vote = history.adoptions.back().vote;
+    history.policy_hash = vote.document.policy_hash;
+    history.policy_index = history.decision_index = entry.position.index;
+    history.replaced_hashes.insert(vote.previous_hash);
+    history.replaced_hashes.erase(vote.document.policy_hash);
+    history.activation.is_settled = false;
   }
+  if (!record.voters.contains(parties_[0])) return;
+  members_.clear();
+  for (const auto& [name, organization] : ListAdoptions(parties_[0]).back().vote.document.organizations) {
+    members_.insert(name);
+    if (record.voters.contains(name)) continue;
+    // It joins with its own file, whatever it ran as an earlier member.
+    History& history = histories_[name];
+    history.activation = {.base_index = entry.position.index};
+    history.policy_index = entry.position.index;
+    history.replaced_hashes.clear();
+  }
+  if (format >= 3) std::erase_if(votes_, [&](const auto& vote) { return HasLeft(vote.first); });
+}
+
+void PolicyChanges::ApplyRecord(const LogEntry& entry, const CarryOverRecord& record) {
+  const std::string& author = entry.statement.author;
+  History& history = histories_[author];
+  if (record.file_policy_hash.empty()) {
+    if (!IsReplaced(author, record.policy_hash, /*format=*/2))
+      history.activation.format2_index = entry.position.index;
+    has_changes_ = true;
+    return;
+  }
+  if (record.base_index < history.policy_index)
+    throw UserError("the policy has changed since the carry-over was made");
+  has_changes_ = true;
+  history.activation = {record.file_policy_hash, record.policy_hash, record.base_index, record.is_settled};
+  history.policy_hash = record.policy_hash;
+  history.policy_index = entry.position.index;
+  history.replaced_hashes.erase(record.policy_hash);
+  if (author == parties_[0] && record.is_settled) members_ = record.organizations;
+  // A vote must not outlast the policy that it would change.
+  if (const auto vote = votes_.find(author); vote != votes_.end() && record.is_settled &&
+                                             vote->second.previous_hash != record.policy_hash &&
+                                             vote->second.document.policy_hash != record.policy_hash)
+    votes_.erase(vote);
+}
+
+void PolicyChanges::ApplyRecord(const LogEntry& entry, const DepartureRecord& record) {
+  uint64_t& index = histories_[entry.statement.author].departure_index;
+  index = std::max(index, record.base_index);
+}
+
+const PolicyChanges::History& PolicyChanges::GetHistory(const std::string& organization) const {
+  static const History kEmptyHistory;
+  const auto history = histories_.find(organization);
+  return history == histories_.end() ? kEmptyHistory : history->second;
 }
 
 std::set<std::string> PolicyChanges::ListMissingVoters(const PolicyRecord& vote) const {
@@ -30,19 +89,19 @@ std::set<std::string> PolicyChanges::ListMissingVoters(const PolicyRecord& vote)
   return missing;
 }
 
-std::span<const PolicyRecord> PolicyChanges::ListAdoptions(const std::string& organization) const {
-  const auto adoptions = adoptions_.find(organization);
-  if (adoptions == adoptions_.end()) return {};
-  return adoptions->second;
+bool PolicyChanges::IsReplaced(const std::string& organization, const std::string& policy_hash,
+                               int format) const {
+  const History& history = GetHistory(organization);
+  if (format >= 3) return history.replaced_hashes.contains(policy_hash);
+  return !history.adoptions.empty() && history.adoptions.back().vote.previous_hash == policy_hash;
 }
 
-bool PolicyChanges::IsReplaced(const std::string& organization, const std::string& policy_hash) const {
-  const std::span<const PolicyRecord> adoptions = ListAdoptions(organization);
-  return !adoptions.empty() && adoptions.back().previous_hash == policy_hash;
-}
-
-void PolicyChanges::CompleteCarryOver(const std::string& organization, const std::string& policy_hash) {
-  if (!IsReplaced(organization, policy_hash)) pending_carry_overs_.erase(organization);
+std::set<std::string> PolicyChanges::ListDissentingParties(const std::string& policy_hash) const {
+  std::set<std::string> names;
+  for (const std::string& party : parties_) {
+    if (GetHistory(party).policy_hash != policy_hash) names.insert(party);
+  }
+  return names;
 }
 
 }  // namespace tercet

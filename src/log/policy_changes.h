@@ -1,8 +1,10 @@
-// The organizations' votes on changes of the policy: the part of LogState that policy records change.
+// The organizations' votes on changes of the policy, and the policy that each has logged as running: the part
+// of LogState that policy, carry-over and departure records change.
 #pragma once
 
 #include <map>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -11,31 +13,84 @@
 
 namespace tercet {
 
+// A hash does not identify it, since one policy can be adopted several times.
+struct PolicyAdoption {
+  uint64_t log_index = 0;
+  int64_t unix_time = 0;
+  PolicyRecord vote;  // the organization's own
+};
+
+// An organization's latest carry-over. The hashes are empty if it has logged none of format 3 since it
+// joined.
+struct PolicyActivation {
+  std::string file_policy_hash;
+  std::string policy_hash;
+  uint64_t base_index = 0;  // it accounts for the adoptions up to this entry
+  bool is_settled = false;
+  uint64_t format2_index = 0;  // of its latest carry-over of an earlier format
+};
+
 // An organization has at most one open vote. A change is adopted once all of its voters have voted for it,
-// and each of them then moves to the document that it logged itself. Not thread-safe.
+// and each of them then moves to the document that it logged itself. `format` is that of the log. Not
+// thread-safe.
 class PolicyChanges {
  public:
+  explicit PolicyChanges(ComputingParties parties) : parties_(std::move(parties)) {}
+
   // Throws UserError, and changes nothing, if its author has voted or adopted a change since it made the
   // record.
-  void ApplyRecord(const LogEntry& entry, const PolicyRecord& record);
+  void ApplyRecord(const LogEntry& entry, const PolicyRecord& record, int format);
+  // Likewise if its author has adopted a change or logged a carry-over since.
+  void ApplyRecord(const LogEntry& entry, const CarryOverRecord& record);
+  void ApplyRecord(const LogEntry& entry, const DepartureRecord& record);
 
   // The open votes, by organization.
   const std::map<std::string, PolicyRecord>& GetVotes() const { return votes_; }
   std::set<std::string> ListMissingVoters(const PolicyRecord& vote) const;
   // In order.
-  std::span<const PolicyRecord> ListAdoptions(const std::string& organization) const;
-  // Whether the latest change that `organization` adopted replaces `policy_hash`.
-  bool IsReplaced(const std::string& organization, const std::string& policy_hash) const;
+  std::span<const PolicyAdoption> ListAdoptions(const std::string& organization) const {
+    return GetHistory(organization).adoptions;
+  }
+  const PolicyActivation& GetActivation(const std::string& organization) const {
+    return GetHistory(organization).activation;
+  }
+  // Whether any organization has adopted a change or logged a carry-over.
+  bool HasChanges() const { return has_changes_; }
 
-  // The voters of an adopted change that have not yet logged what it leaves valid.
-  const std::set<std::string>& GetPendingCarryOvers() const { return pending_carry_overs_; }
-  void CompleteCarryOver(const std::string& organization, const std::string& policy_hash);
+  // Whether `organization` has adopted a change of `policy_hash`, and has not returned to that policy.
+  bool IsReplaced(const std::string& organization, const std::string& policy_hash,
+                  int format = kRecordFormat) const;
+  // The computing parties whose latest adoption or carry-over names another policy. Without any, the policy
+  // is in force.
+  std::set<std::string> ListDissentingParties(const std::string& policy_hash) const;
+  // Whether the latest policy in force lacks `organization`.
+  bool HasLeft(const std::string& organization) const {
+    return !members_.empty() && !members_.contains(organization);
+  }
+  // DepartureRecord::base_index; 0 without one.
+  uint64_t GetDepartureIndex(const std::string& organization) const {
+    return GetHistory(organization).departure_index;
+  }
 
  private:
+  struct History {
+    std::vector<PolicyAdoption> adoptions;
+    PolicyActivation activation;
+    std::string policy_hash;    // of the latest adoption or carry-over
+    uint64_t policy_index = 0;  // of that entry
+    std::set<std::string> replaced_hashes;
+    uint64_t decision_index = 0;  // of the latest vote or adoption
+    uint64_t departure_index = 0;
+  };
+
+  const History& GetHistory(const std::string& organization) const;
+  void AdoptChange(const LogEntry& entry, const PolicyRecord& record, int format);
+
+  ComputingParties parties_;
   std::map<std::string, PolicyRecord> votes_;
-  std::map<std::string, uint64_t> last_indexes_;  // of each organization's latest vote or adoption
-  std::map<std::string, std::vector<PolicyRecord>> adoptions_;
-  std::set<std::string> pending_carry_overs_;
+  std::map<std::string, History> histories_;  // by organization
+  std::set<std::string> members_;             // empty until the first change
+  bool has_changes_ = false;
 };
 
 }  // namespace tercet

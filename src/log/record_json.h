@@ -57,7 +57,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Organization, name, coordinator_address, ca_c
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PolicyDocument, policy_hash, policy_text, schema_sql, organizations)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PolicyRecord, change_id, previous_hash, document, voters, base_index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CarriedApproval, sql_hash, recipient, policy_hash)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CarryOverRecord, policy_hash, versions, approvals)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CarryOverRecord, policy_hash, versions, approvals,
+                                                file_policy_hash, organizations, base_index, is_settled,
+                                                ended_approvals)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DepartureRecord, base_index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PurgeRecord, batch_ids)
 
 }  // namespace tercet

@@ -207,11 +207,23 @@ struct CarriedApproval {
   std::string policy_hash;  // under which it stands
 };
 
-// These snapshots and approvals of the author hold under `policy_hash` too.
+// The author runs `policy_hash`, under which these of its snapshots and approvals hold too.
 struct CarryOverRecord {
   std::string policy_hash;
   std::set<uint64_t> versions;
   std::vector<CarriedApproval> approvals;
+  std::string file_policy_hash;         // of the author's federation file; empty before format 3
+  std::set<std::string> organizations;  // of the policy
+  uint64_t base_index = 0;
+  // The three computing parties have run the policy too, so it is more than one operator's mistaken file.
+  bool is_settled = false;
+  std::vector<CarriedApproval>
+      ended_approvals;  // no longer hold under their earlier policy, even if it returns
+};
+
+// The author, a recipient that a change of the policy removes, has stored its answers up to `base_index`.
+struct DepartureRecord {
+  uint64_t base_index = 0;
 };
 
 // The recipient of these finished batches no longer needs their answers. Their output shares are deleted too.
@@ -233,9 +245,10 @@ struct SizeRecord {
   uint64_t base_index = 0;
 };
 
-using Record = std::variant<SnapshotRecord, DropRecord, ApprovalRecord, RevocationRecord, BatchRecord,
-                            OutputRecord, TerminationRecord, OverflowRecord, DeliveryRecord, CompactionRecord,
-                            PolicyRecord, CarryOverRecord, PurgeRecord, SizeRecord, BatchAliasRecord>;
+using Record =
+    std::variant<SnapshotRecord, DropRecord, ApprovalRecord, RevocationRecord, BatchRecord, OutputRecord,
+                 TerminationRecord, OverflowRecord, DeliveryRecord, CompactionRecord, PolicyRecord,
+                 CarryOverRecord, PurgeRecord, SizeRecord, BatchAliasRecord, DepartureRecord>;
 
 // Versioned JSON text with a fresh nonce, so that two equal records are distinct statements.
 std::string SerializeRecord(const Record& record);

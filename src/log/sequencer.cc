@@ -103,12 +103,21 @@ Sequencer::Epoch Sequencer::StartEpoch() {
   const auto probes =
       MapParties([&](size_t party) -> ReplicaSummary { return CallParty(party, kProbeReplica, nullptr); });
   Epoch epoch{.number = std::ranges::max(probes, {}, &ReplicaSummary::promised_epoch).promised_epoch + 1};
+  // The log of a coordinator that is no party has no epoch. After its copy, the epochs must still exceed
+  // those of any backup, which the number of seconds since 1970 does.
+  if (epoch.number == 1 &&
+      std::ranges::any_of(probes, [](const ReplicaSummary& replica) { return replica.last.index > 0; }))
+    epoch.number = GetUnixTime();
   epoch.replicas = MapParties([&](size_t party) -> ReplicaSummary {
     return CallParty(party, kPromiseEpoch, PromiseRequest{probes[party].incarnation, epoch.number});
   });
   // Every committed entry is in the longest log of the highest synced epoch, unless all three lost it.
-  const auto source = std::ranges::max_element(epoch.replicas, {}, [](const ReplicaSummary& replica) {
-    return std::pair(replica.synced_epoch, replica.last.index);
+  // A log that ends before another's certificate is an old backup, whatever its epoch.
+  uint64_t committed_index = 0;
+  for (const ReplicaSummary& replica : epoch.replicas)
+    committed_index = std::max(committed_index, replica.committed.index);
+  const auto source = std::ranges::max_element(epoch.replicas, {}, [&](const ReplicaSummary& replica) {
+    return std::tuple(replica.last.index >= committed_index, replica.synced_epoch, replica.last.index);
   });
   epoch.last = source->last;
   const auto signatures =

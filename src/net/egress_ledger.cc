@@ -9,6 +9,7 @@
 #include <condition_variable>
 #include <nlohmann/json.hpp>
 #include <sstream>
+#include <utility>
 
 #include "common/crypto.h"
 #include "common/error.h"
@@ -17,6 +18,9 @@ namespace tercet {
 namespace {
 
 constexpr int kFormatVersion = 1;
+constexpr std::string_view kLineStart = R"({"version":)";
+constexpr std::string_view kChecksumStart = R"(,"checksum":")";
+constexpr size_t kChecksumLength = 16;
 constexpr std::chrono::seconds kFlushInterval(1);
 constexpr std::array<std::string_view, 5> kClassNames = {"internal", "control", "shares", "annotated_column",
                                                          "output_shares"};
@@ -30,8 +34,18 @@ void AddTotals(EgressTotals& totals, const EgressTotals& addend) {
   for (const auto& [key, counts] : addend) AddCounts(totals[key], counts);
 }
 
-// One line per flush, so a crash tears at most one line, which is then not valid JSON. The newline comes
-// first, to separate the line from a torn predecessor.
+std::string ComputeChecksum(std::string_view text) {
+  return ComputeSha256Hex(text).substr(0, kChecksumLength);
+}
+
+// Adds a last member with the checksum of the text before it.
+std::string FormatLine(const nlohmann::ordered_json& line) {
+  std::string text = line.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  text.pop_back();
+  return fmt::format(R"({}{}{}"}})", text, kChecksumStart, ComputeChecksum(text));
+}
+
+// One line per flush, so a crash tears at most one line, which is then not valid JSON.
 std::string EncodeLine(const EgressTotals& totals) {
   nlohmann::ordered_json line = {{"version", kFormatVersion}, {"unix_time", std::time(nullptr)}};
   for (const auto& [key, counts] : totals) {
@@ -42,7 +56,7 @@ std::string EncodeLine(const EgressTotals& totals) {
                                {"messages", counts.message_count},
                                {"bytes", counts.byte_count}});
   }
-  return "\n" + line.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  return FormatLine(line);
 }
 
 void AddRecord(EgressTotals& totals, const nlohmann::json& record) {
@@ -55,6 +69,65 @@ void AddRecord(EgressTotals& totals, const nlohmann::json& record) {
   AddCounts(totals[key], {.message_count = record.at("messages"), .byte_count = record.at("bytes")});
 }
 
+// Whether `text`, which is not valid JSON, can be the start of a line.
+bool IsTornLine(std::string_view text) {
+  const size_t checksum_offset = text.find(kChecksumStart);
+  return (text.starts_with(kLineStart) || kLineStart.starts_with(text)) && !text.ends_with("]}") &&
+         !text.ends_with("\"}") &&
+         (checksum_offset == std::string_view::npos ||
+          text.size() < checksum_offset + kChecksumStart.size() + kChecksumLength + 2);
+}
+
+// Earlier releases wrote lines without a checksum. Only the first line determines the version.
+void AddLine(LedgerContent& content, std::string_view text, bool is_first) {
+  text = text.substr(0, text.find_last_not_of('\0') + 1);  // a power loss can leave zeros
+  const auto line = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
+  if (line.is_discarded() && IsTornLine(text)) return;
+  const std::string checksum = ComputeChecksum(text.substr(0, text.rfind(kChecksumStart)));
+  if (!line.is_object() || (line.contains("checksum") && line.at("checksum") != checksum)) {
+    ++content.corrupt_line_count;
+    return;
+  }
+  if (is_first && line.contains("version") && line.at("version") != kFormatVersion)
+    throw EnvironmentError("the egress ledger has the unknown version " + line.at("version").dump());
+  EgressTotals totals;
+  try {
+    for (const auto& record : line.at("records")) AddRecord(totals, record);
+    if (line.contains("started_batch"))
+      content.started_batches.insert(line.at("started_batch").get<uint64_t>());
+  } catch (const nlohmann::json::exception&) {
+    ++content.corrupt_line_count;
+  } catch (const EnvironmentError&) {
+    ++content.corrupt_line_count;
+  }
+  AddTotals(content.totals, totals);
+  if (totals.empty() || totals.rbegin()->first.batch_id.empty()) return;
+  content.last_batch_line = checksum;
+  content.batch_lines.insert(checksum);
+}
+
+LedgerContent ReadContent(const std::filesystem::path& path, FileSystem& file_system) {
+  LedgerContent content;
+  std::istringstream lines(ReadFile(path, file_system));
+  bool is_first = true;
+  for (std::string text; std::getline(lines, text);) AddLine(content, text, std::exchange(is_first, false));
+  return content;
+}
+
+std::string ReadOrRenameLedger(const std::filesystem::path& path, FileSystem& file_system) {
+  constexpr int kAttemptCount = 3;
+  for (int attempt = 1; file_system.Exists(path); ++attempt) {
+    try {
+      return ReadFile(path, file_system);
+    } catch (const EnvironmentError& error) {
+      if (attempt < kAttemptCount) continue;
+      spdlog::error("event=egress_ledger_unreadable cause={:?}", error.what());
+      file_system.Rename(path, fmt::format("{}.unreadable-{}", path.string(), std::time(nullptr)));
+    }
+  }
+  return "";
+}
+
 }  // namespace
 
 std::string_view GetEgressClassName(EgressClass egress_class) {
@@ -64,13 +137,12 @@ std::string_view GetEgressClassName(EgressClass egress_class) {
 EgressLedger::EgressLedger(std::filesystem::path path, FileSystem& file_system)
     : path_(std::move(path)), file_system_(file_system) {
   if (path_.empty()) return;
-  std::string text = file_system_.Exists(path_) ? ReadFile(path_, file_system_) : "";
+  std::string text = ReadOrRenameLedger(path_, file_system_);
   is_new_ = text.empty();
   if (is_new_) {
-    text = nlohmann::ordered_json{{"version", kFormatVersion},
-                                  {"nonce", EncodeHex(GenerateRandomBytes(16))},
-                                  {"records", nlohmann::json::array()}}
-               .dump();
+    text = FormatLine({{"version", kFormatVersion},
+                       {"nonce", EncodeHex(GenerateRandomBytes(16))},
+                       {"records", nlohmann::json::array()}});
     WriteFileAtomically(path_, text, file_system_);
   }
   id_ = ComputeSha256Hex(std::string_view(text).substr(0, text.find('\n', 1)));
@@ -102,10 +174,7 @@ void EgressLedger::Flush() {
   }
   if (totals.empty()) return;
   try {
-    const auto file = file_system_.OpenForWriting(path_, WriteMode::kAppend);
-    file->Append(EncodeLine(totals));
-    file->Sync();
-    if (file_totals_) AddTotals(*file_totals_, totals);
+    AppendLine(EncodeLine(totals));
   } catch (...) {
     // After a failed sync the line may exist nevertheless: counting twice is safer than not at all.
     const std::lock_guard lock(pending_mutex_);
@@ -114,10 +183,42 @@ void EgressLedger::Flush() {
   }
 }
 
+void EgressLedger::RecordBatchStart(uint64_t log_index) {
+  const std::lock_guard file_lock(file_mutex_);
+  if (path_.empty()) return;
+  AppendLine(FormatLine({{"version", kFormatVersion},
+                         {"unix_time", std::time(nullptr)},
+                         {"started_batch", log_index},
+                         {"records", nlohmann::json::array()}}));
+}
+
+void EgressLedger::AppendLine(const std::string& line) {
+  const auto file = file_system_.OpenForWriting(path_, WriteMode::kAppend);
+  file->Append("\n" + line);  // the newline separates it from a torn predecessor
+  file->Sync();
+  if (content_) AddLine(*content_, line, /*is_first=*/false);
+}
+
+const LedgerContent& EgressLedger::LoadContent() {
+  if (!content_) content_ = path_.empty() ? LedgerContent() : ReadContent(path_, file_system_);
+  return *content_;
+}
+
+bool EgressLedger::HasBatchStart(uint64_t log_index) {
+  const std::lock_guard file_lock(file_mutex_);
+  return LoadContent().started_batches.contains(log_index);
+}
+
+LedgerState EgressLedger::GetState(const std::string& known_line) {
+  const std::lock_guard file_lock(file_mutex_);
+  const LedgerContent& content = LoadContent();
+  return {id_, content.last_batch_line, known_line.empty() || content.batch_lines.contains(known_line),
+          content.corrupt_line_count};
+}
+
 EgressTotals EgressLedger::GetTotals() {
   const std::lock_guard file_lock(file_mutex_);
-  if (!file_totals_) file_totals_ = path_.empty() ? EgressTotals() : ReadEgressLedger(path_, file_system_);
-  EgressTotals totals = *file_totals_;
+  EgressTotals totals = LoadContent().totals;
   const std::lock_guard lock(pending_mutex_);
   AddTotals(totals, pending_);
   return totals;
@@ -139,21 +240,7 @@ void EgressLedger::FlushPeriodically(const std::stop_token& stop_token) {
 }
 
 EgressTotals ReadEgressLedger(const std::filesystem::path& path, FileSystem& file_system) {
-  EgressTotals totals;
-  std::istringstream lines(ReadFile(path, file_system));
-  for (std::string text; std::getline(lines, text);) {
-    const auto line = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
-    if (!line.is_object()) continue;
-    try {
-      if (line.at("version") != kFormatVersion)
-        throw EnvironmentError("unknown version " + line.at("version").dump());
-      for (const auto& record : line.at("records")) AddRecord(totals, record);
-    } catch (const std::exception& error) {
-      throw EnvironmentError(
-          fmt::format("cannot read the egress ledger {}: {}", path.string(), error.what()));
-    }
-  }
-  return totals;
+  return ReadContent(path, file_system).totals;
 }
 
 }  // namespace tercet

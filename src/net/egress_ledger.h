@@ -6,6 +6,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <thread>
 #include <vector>
@@ -36,22 +37,45 @@ struct EgressCounts {
 
 using EgressTotals = std::map<EgressKey, EgressCounts>;
 
+// What a ledger's file holds.
+struct LedgerContent {
+  EgressTotals totals;
+  std::set<uint64_t> started_batches;  // log indexes
+  std::set<std::string> batch_lines;   // the checksums of the lines that count a batch's messages
+  std::string last_batch_line;         // of those
+  uint64_t corrupt_line_count = 0;     // without lines that a crash has torn
+};
+
+// Lets another node notice that a ledger has lost lines.
+struct LedgerState {
+  std::string id;
+  std::string last_batch_line;
+  bool has_known_line = true;  // false after a restore from an earlier backup
+  uint64_t corrupt_line_count = 0;
+};
+
 // Thread-safe. Counts are appended to the file and synced once per second and on destruction, so a crash
 // loses at most the last second's counts. Permissions are synced before use, so it never loses the fact
 // that data of some class and label may have gone to some recipient.
 class EgressLedger {
  public:
-  // Appends to the file at `path`. With an empty path the ledger is kept in memory only.
+  // Appends to the file at `path`. With an empty path the ledger is kept in memory only. An unreadable file
+  // is renamed, and replaced by a new ledger.
   explicit EgressLedger(std::filesystem::path path = {}, FileSystem& file_system = GetSystemFileSystem());
   ~EgressLedger();
 
   // Durably lists `keys`, with zero counts.
   void RecordPermissions(const std::vector<EgressKey>& keys);
+  // Durably notes that this node takes part in the batch of that log index.
+  void RecordBatchStart(uint64_t log_index);
   void RecordMessage(const EgressKey& key, uint64_t byte_count);
   // Makes every recorded message durable. After an EnvironmentError the counts stay pending.
   void Flush();
   // Everything recorded in this file, by earlier processes too. Only the first call reads the file.
   EgressTotals GetTotals();
+  bool HasBatchStart(uint64_t log_index);
+  // `known_line` is empty, or the last_batch_line of an earlier state.
+  LedgerState GetState(const std::string& known_line);
   // Tells this ledger's file from any that replaces it: the SHA-256 of its first line.
   const std::string& GetId() const { return id_; }
   // Whether this object created the file.
@@ -59,19 +83,22 @@ class EgressLedger {
 
  private:
   void FlushPeriodically(const std::stop_token& stop_token);
+  // Both require file_mutex_.
+  void AppendLine(const std::string& line);
+  const LedgerContent& LoadContent();
 
   const std::filesystem::path path_;
   FileSystem& file_system_;
   std::string id_;
   bool is_new_ = false;
   std::mutex file_mutex_;  // locked before pending_mutex_
-  std::optional<EgressTotals> file_totals_;
+  std::optional<LedgerContent> content_;
   std::mutex pending_mutex_;
   EgressTotals pending_;
   std::jthread flush_thread_;
 };
 
-// The totals of a ledger file. Skips records torn by a crash. Throws EnvironmentError for another version.
+// The totals of a ledger file. Skips torn and corrupt lines. Throws EnvironmentError for another version.
 EgressTotals ReadEgressLedger(const std::filesystem::path& path,
                               FileSystem& file_system = GetSystemFileSystem());
 

@@ -70,6 +70,7 @@ def main() -> None:
     parser.add_argument(
         "--row-count", type=int, default=100_000, help="per bank and night; at most 1,000,000"
     )
+    parser.add_argument("--size-disclosure", choices=["tables", "approved_queries"], default="tables")
     group = parser.add_argument_group("init and run")
     group.add_argument("--organization", help=f"office, bank1, bank2, ... or {JOINING_BANK}")
     group.add_argument("--directory", type=resolve_path, default="month", help="for its keys and its state")

@@ -17,10 +17,9 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
-import duckdb
-
 from harness import TIMEOUT_SECONDS, Tercet, wait_until
-from month_data import LOANS, REGISTRY, REPORTS, WEIGHTS, Policy
+from month_data import BALANCES, REGISTRY, REPORTS, WEIGHTS, Policy
+from month_examples import COUNTERPARTIES, EXAMPLE_REPORTS, PUBLIC_TABLES, build_bank_tables, open_database
 
 FIRST_DATE = datetime.date(2027, 1, 1)
 KEPT_COUNT = 3  # of snapshots per table, and of batches
@@ -38,6 +37,7 @@ class Settings:
     night_count: int
     bank_count: int
     row_count: int
+    size_disclosure: str
 
     def list_first_banks(self) -> list[str]:
         return [f"bank{index + 1}" for index in range(self.bank_count)]
@@ -58,12 +58,18 @@ class Organization(ExitStack, ABC):
             path.mkdir(parents=True, exist_ok=True)
         if name == JOINING_BANK:
             self.tercet = Tercet(settings.executable, directory)
-            self.policy = Policy([*settings.list_first_banks(), name], has_collateral=True)
+            self.policy = Policy(
+                [*settings.list_first_banks(), name], settings.size_disclosure, has_collateral=True
+            )
         else:
             self.tercet = Tercet(settings.previous_executable or settings.executable, directory)
-            self.policy = Policy(settings.list_first_banks(), has_dates=self.is_upgraded())
+            self.policy = Policy(
+                settings.list_first_banks(), settings.size_disclosure, has_dates=self.is_upgraded()
+            )
         self.date = FIRST_DATE
         self.reports: list[str] = []
+        self.runs_examples = False  # in this night
+        self.example_date: datetime.date | None = None  # of the latest delivery of their tables
         self.deliveries: dict[int, list[dict[str, Any]]] = {}  # the parts of each snapshot version
 
     def is_upgraded(self) -> bool:
@@ -144,7 +150,8 @@ class Organization(ExitStack, ABC):
         self, table: str, sql: str, parameters: dict[str, Any], is_append: bool = False
     ) -> None:
         path = self.directory / f"{table}.parquet"
-        duckdb.sql(sql, params=parameters).write_parquet(str(path))
+        with open_database() as connection:
+            connection.sql(sql, params=parameters).write_parquet(str(path))
         options = [*self.list_date_options(), f"--keep-last={KEPT_COUNT}", *["--append"] * is_append]
         user = "cron" if self.is_upgraded() else "user"
         output = self.run_command("snapshot", "add", table, path, *options, user=user).stdout
@@ -161,6 +168,12 @@ class Organization(ExitStack, ABC):
             (self.directory / name).write_text(REPORTS[name])
         self.reports += names
         self.run_command("approve", *names, *[f"--allow-absent={LEAVING_BANK}"] * self.is_upgraded())
+
+    def approve_examples(self) -> None:
+        """Once, before the policy changes and the late bank."""
+        for name, sql in EXAMPLE_REPORTS.items():
+            (self.directory / name).write_text(sql)
+        self.run_command("approve", *EXAMPLE_REPORTS)
 
     def measure_state_bytes(self) -> int:
         command = ["du", "-sb", str(self.directory / self.name / "state")]
@@ -184,6 +197,7 @@ class Organization(ExitStack, ABC):
         for index in range(nights.index(self.add_bank) if self.name == JOINING_BANK else 0, night_count):
             self.date = FIRST_DATE + datetime.timedelta(days=index)
             print(f"{self.name}: {self.date} {nights[index].__name__}", flush=True)
+            self.runs_examples = nights[index] in (events[1], *events[3:])
             nights[index]()
             if self.name not in self.policy.list_organizations():
                 break
@@ -191,6 +205,13 @@ class Organization(ExitStack, ABC):
         path = self.results_directory / f"{self.name}.partial"
         path.write_text(json.dumps({"deliveries": self.deliveries, "state_bytes": state_bytes}))
         path.rename(path.with_suffix(".json"))
+
+    def deliver_examples(self, queries: dict[str, str]) -> None:
+        """Once in a night that runs the examples, before the night's other tables."""
+        if self.runs_examples and self.example_date != self.date:
+            self.example_date = self.date
+            for table, sql in queries.items():
+                self.deliver_table(table, sql, {})
 
     @abstractmethod
     def deliver_data(self) -> None: ...
@@ -214,7 +235,7 @@ class Organization(ExitStack, ABC):
         """The night's snapshots precede the change, and must outlast it."""
         self.deliver_data()
         if self.name == "office":
-            self.wait_for_snapshots("loans", self.policy.banks)
+            self.wait_for_snapshots("balances", self.policy.banks)
         self.change_policy(**changes)
 
     # Each of the following methods is one night. Its last batch has the label "last".
@@ -244,6 +265,7 @@ class Organization(ExitStack, ABC):
                 self.settings.night_count,
             )
             self.approve_reports(*REPORTS)
+            self.approve_examples()
             self.deliver_data()
         else:
             self.deliver_and_change_policy(banks=[*self.policy.banks, JOINING_BANK])
@@ -271,6 +293,7 @@ class Organization(ExitStack, ABC):
 
 class Office(Organization):
     def deliver_data(self) -> None:
+        self.deliver_examples({"counterparties": COUNTERPARTIES})
         self.deliver_table("registry", REGISTRY, {"seed": len(self.deliveries)})
 
     def run_reports(self, label: str, *options: str, reports: list[str] | None = None) -> None:
@@ -285,6 +308,8 @@ class Office(Organization):
         self.run_command("run", *(reports or self.reports), *options)
 
     def finish_night(self) -> None:
+        if self.runs_examples:
+            self.run_reports("examples", reports=list(EXAMPLE_REPORTS))
         self.run_reports("last")
         self.run_command("purge", f"--keep-last={KEPT_COUNT}")
 
@@ -300,7 +325,7 @@ class Office(Organization):
         self.approve_reports("products.sql", "watched.sql")
         if not self.is_upgraded():
             self.deliver_data()
-            self.wait_for_snapshots("loans", self.policy.banks)
+            self.wait_for_snapshots("balances", self.policy.banks)
             self.run_reports("previous")
             answers = self.run_command("fetch", f"{self.date}-previous").stdout
             self.upgrade_nodes()
@@ -309,18 +334,28 @@ class Office(Organization):
             assert self.run_command("run", *self.reports).stdout == answers
             self.change_policy(has_dates=True)
             self.deliver_table("weights", WEIGHTS, {})
+        for table, sql in PUBLIC_TABLES.items():
+            self.deliver_table(table, sql, {})
+        self.approve_examples()
         self.approve_reports("overdue.sql")
         self.run_ordinary_night()
 
     def deliver_late_and_correct(self) -> None:
-        self.wait_for_snapshots("loans", self.policy.banks[:-1])
+        self.wait_for_snapshots("balances", self.policy.banks[:-1])
         error = self.run_command(
-            "run", *self.reports, *self.list_date_options(), "--deadline=0", expected_exit_code=1
+            "run",
+            *self.reports,
+            *EXAMPLE_REPORTS,
+            *self.list_date_options(),
+            "--deadline=0",
+            expected_exit_code=1,
         ).stderr
-        assert re.findall(r"loans of (\w+)", error) == self.policy.banks[-1:], error
+        for table in ("balances", "loans", "trades"):
+            assert re.findall(rf"{table} of (\w+)", error) == self.policy.banks[-1:], error
         self.deliver_data()
+        self.run_reports("examples", reports=list(EXAMPLE_REPORTS))
         self.run_reports("first")
-        self.wait_for_snapshots("loans", ["bank1"], snapshot_count=2)
+        self.wait_for_snapshots("balances", ["bank1"], snapshot_count=2)
         self.run_reports("corrected")
         self.deliver_data()
         error = self.run_command(
@@ -344,14 +379,15 @@ class Office(Organization):
 
 class Bank(Organization):
     def deliver_data(self, is_append: bool = False) -> None:
-        sql = LOANS.format(", (range % 1000)::INTEGER AS collateral" if self.policy.has_collateral else "")
+        self.deliver_examples(build_bank_tables(self.name))
+        sql = BALANCES.format(", (range % 1000)::INTEGER AS collateral" if self.policy.has_collateral else "")
         parameters = {
             "owner": self.name,
             "seed": len(self.deliveries),
             "products": self.policy.list_products(),
             "row_count": self.settings.row_count,
         }
-        self.deliver_table("loans", sql, parameters, is_append)
+        self.deliver_table("balances", sql, parameters, is_append)
 
     def finish_night(self) -> None:
         self.wait_for_batch("last")
@@ -371,6 +407,8 @@ class Bank(Organization):
             self.wait_for_batch("previous")
             self.upgrade_nodes()
             self.change_policy(has_dates=True)
+        self.wait_for_snapshots("stress_scenarios", ["office"])
+        self.approve_examples()
         self.approve_reports("overdue.sql")
         self.run_ordinary_night()
 

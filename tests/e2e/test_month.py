@@ -2,19 +2,30 @@
 
 from contextlib import ExitStack
 
+import pytest
+
 from harness import Tercet, wait_until
 from month import run_organizations
 from month_data import check_answers
 from month_organizations import Settings
 
 
-def test_routine_events_need_no_second_approval(tercet: Tercet) -> None:
+@pytest.mark.parametrize("size_disclosure", ["tables", "approved_queries"])
+def test_routine_events_need_no_second_approval(tercet: Tercet, size_disclosure: str) -> None:
     directory = tercet.directory
-    settings = Settings(tercet.executable, None, directory, night_count=6, bank_count=3, row_count=1000)
+    settings = Settings(
+        tercet.executable,
+        None,
+        directory,
+        night_count=6,
+        bank_count=3,
+        row_count=1000,
+        size_disclosure=size_disclosure,
+    )
     office, bank = "--config=office/office/user.toml", "--config=bank1/bank1/user.toml"
     with ExitStack() as stack:
         run_organizations(stack, directory, settings)
-        assert check_answers(directory / "results") == 22
+        assert check_answers(directory / "results") == 22 + 4 * 30
         for command in [["approve", "bank1/products.sql"], ["policy", "withdraw"], ["status"]]:
             result = tercet.run(*command, "--config=bank1/bank1/cron.toml", expected_exit_code=1)
             assert "permission denied" in result.stderr

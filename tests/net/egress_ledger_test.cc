@@ -53,6 +53,35 @@ TEST_F(EgressLedgerTest, CountsSurviveAFailedFlush) {
   EXPECT_EQ(ReadEgressLedger(kPath, file_system_).at(key_).byte_count, 7);
 }
 
+TEST_F(EgressLedgerTest, NoChangedByteGoesUnnoticedAndNoTornLineIsCorrupt) {
+  RecordInNewLedger(10);
+  RecordInNewLedger(5);
+  const std::string text = ReadFile(kPath, file_system_);
+  const EgressTotals totals = ReadEgressLedger(kPath, file_system_);
+  const std::string last_line = EgressLedger(kPath, file_system_).GetState("").last_batch_line;
+  for (size_t offset = 1; offset < text.size(); ++offset) {
+    std::string changed_text = text;
+    changed_text[offset] ^= 1;
+    WriteFileAtomically(kPath, changed_text, file_system_);
+    EXPECT_TRUE(EgressLedger(kPath, file_system_).GetState("").corrupt_line_count > 0 ||
+                ReadEgressLedger(kPath, file_system_) == totals)
+        << changed_text;
+    WriteFileAtomically(kPath, text.substr(0, offset), file_system_);
+    const LedgerState state = EgressLedger(kPath, file_system_).GetState(last_line);
+    EXPECT_EQ(state.corrupt_line_count, 0) << offset;
+    EXPECT_FALSE(state.has_known_line) << offset;
+  }
+}
+
+TEST_F(EgressLedgerTest, ReadsLinesWithoutAChecksum) {
+  WriteFileAtomically(kPath, R"({"version":1,"nonce":"00","records":[]}
+{"version":1,"unix_time":1,"records":[{"batch":"batch","class":"annotated_column","label":"loans.id","recipient":"office","messages":1,"bytes":7}]})",
+                      file_system_);
+  EgressLedger ledger(kPath, file_system_);
+  EXPECT_EQ(ledger.GetTotals().at(key_).byte_count, 7);
+  EXPECT_EQ(ledger.GetState("").corrupt_line_count, 0);
+}
+
 TEST_F(EgressLedgerTest, RejectsAnotherVersion) {
   WriteFileAtomically(kPath, R"({"version":2,"records":[]})", file_system_);
   EXPECT_THAT([&] { ReadEgressLedger(kPath, file_system_); },

@@ -36,7 +36,7 @@ struct ExplainOptions {
   bool lists_size_statistics = false;
 };
 
-Catalog LoadCatalog(const ExplainOptions& options) {
+Catalog LoadCatalog(const ExplainOptions& options, const std::vector<QueryText>& queries) {
   if (!options.manifest_path.empty()) {
     const Federation federation = LoadFederation(options.federation_path);
     return MakeCatalog(federation, ReadManifestFile(options.manifest_path, federation));
@@ -47,7 +47,7 @@ Catalog LoadCatalog(const ExplainOptions& options) {
   if (!options.saved_manifest_path.empty()) {
     WriteManifestFile(options.saved_manifest_path, client->GetCatalogContent(versions));
   }
-  return client->GetCatalog(versions);
+  return client->GetCatalog(versions, queries);
 }
 
 nlohmann::json DescribeSizeStatistics(Catalog catalog, const std::vector<QueryText>& queries) {
@@ -91,7 +91,7 @@ std::vector<std::optional<double>> MeasureRowsPerKey(Client& client, const Catal
 
 void WriteAdvisedFederation(const ExplainOptions& options, const std::vector<QueryText>& queries) {
   ValidateQueries(queries);
-  const Catalog catalog = LoadCatalog(options);
+  const Catalog catalog = LoadCatalog(options, queries);
   const BatchAdvice advice = AdviseBatchKeys(
       catalog, queries, {.recipient = ResolveRecipient(catalog.federation, options.recipient)},
       [&](const std::vector<KeyOrigin>& keys) {
@@ -113,10 +113,11 @@ void RunExplain(const ExplainOptions& options) {
     return;
   }
   if (options.lists_size_statistics) {
-    std::cout << FormatJson(DescribeSizeStatistics(AddPublisherCopies(LoadCatalog(options)), queries));
+    std::cout << FormatJson(
+        DescribeSizeStatistics(AddPublisherCopies(LoadCatalog(options, queries)), queries));
     return;
   }
-  const Explanation explanation = ExplainQueries(LoadCatalog(options), queries, options.recipient,
+  const Explanation explanation = ExplainQueries(LoadCatalog(options, queries), queries, options.recipient,
                                                  options.format == "json", !options.omits_advice);
   std::cout << explanation.text;
   if (explanation.has_refusal) throw CLI::RuntimeError(kExitFailure);

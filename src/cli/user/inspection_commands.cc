@@ -109,10 +109,11 @@ void RunAudit(const InspectionOptions& options) {
         report.missing_ledgers.empty() ? "" : "these counts are incomplete\n");
   }
   for (const MissingLedger& ledger : report.missing_ledgers) {
-    std::cerr << fmt::format("error: {}{} {}, so its ledger is missing; `--since {}` does not need it\n",
-                             ledger.is_lost ? "" : "worker ", ledger.node,
-                             ledger.is_lost ? "has lost its disk" : "is unreachable",
-                             ledger.last_log_index + 1);
+    std::cerr << fmt::format(
+        "error: {}{} {}, so its ledger is missing; `--since {}` does not need it\n",
+        ledger.is_lost ? "" : "worker ", ledger.node,
+        ledger.is_lost ? "has lost its disk, or has an old or corrupt one" : "is unreachable",
+        ledger.last_log_index + 1);
   }
   if (report.missing_ledgers.empty()) return;
   const bool is_permanent = std::ranges::all_of(report.missing_ledgers, &MissingLedger::is_lost);

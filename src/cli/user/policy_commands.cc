@@ -32,9 +32,12 @@ std::string FormatChange(const PolicyChangeInfo& change) {
 
 void RunShow(const PolicyOptions& options) {
   const PolicyStatus status = options.client.MakeClient()->GetPolicyStatus();
-  if (!options.output_directory.empty())
-    WriteFederationFile(ParsePolicyDocument(status.document),
-                        std::filesystem::absolute(options.output_directory));
+  if (!options.output_directory.empty()) {
+    const std::filesystem::path directory = std::filesystem::absolute(options.output_directory);
+    WriteFederationFile(ParsePolicyDocument(status.document), directory);
+    for (const Organization& organization : status.former_members)
+      WriteFormerMemberFile(organization, directory);
+  }
   if (options.format == "json") {
     std::cout << FormatJson(status);
     return;

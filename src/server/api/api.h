@@ -219,7 +219,8 @@ struct PolicyChangeInfo {
 struct PolicyStatus {
   PolicyDocument document;  // the running policy
   std::vector<PolicyChangeInfo> proposals;
-  std::optional<std::string> delay;  // what an adopted change is waiting for
+  std::optional<std::string> delay;          // what an adopted change is waiting for
+  std::vector<Organization> former_members;  // their revocations, and their CAs as retired ones
 };
 
 // The result of one check of `tercet doctor`.

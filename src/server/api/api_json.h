@@ -47,7 +47,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AuditReport, entry_count, last_hash, egress, 
                                    missing_ledgers, releases)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PolicyVote, id, document, is_dry_run)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PolicyChangeInfo, id, differences, missing_voters)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PolicyStatus, document, proposals, delay)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PolicyStatus, document, proposals, delay, former_members)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Diagnosis, subject, is_healthy, detail)
 
 }  // namespace tercet

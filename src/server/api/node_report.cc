@@ -4,6 +4,8 @@
 
 namespace tercet {
 
+const Method<std::string, LedgerState> kGetLedgerState{MakeWorkerMessageType("worker.get_ledger_state")};
+
 bool IsDiskAlmostFull(const std::filesystem::path& directory) {
   return std::filesystem::space(directory).available < kMinFreeDiskBytes;
 }
@@ -18,6 +20,9 @@ void ServeNodeDescription(Transport& transport, const Federation& federation,
                                IsDiskAlmostFull(state_directory),
                                IsRenewalDue(certificate) ? GetCertificateExpiry(certificate) : 0};
       });
+  ServeMethod(transport, kGetLedgerState, [&transport](const std::string& known_line) {
+    return transport.GetEgressLedger().GetState(known_line);
+  });
 }
 
 std::vector<EgressRow> ReadEgressRows(Transport& transport, const std::optional<std::string>& batch_id) {

@@ -6,13 +6,18 @@
 #include "catalog/federation.h"
 #include "net/transport.h"
 #include "server/api/api.h"
+#include "server/api/method.h"
 
 namespace tercet {
 
 inline constexpr uint64_t kMinFreeDiskBytes = uint64_t{256} << 20;
 bool IsDiskAlmostFull(const std::filesystem::path& directory);
 
-// Registers the handler of kDescribeNode.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerState, id, last_batch_line, has_known_line, corrupt_line_count)
+// EgressLedger::GetState, from a coordinator to its worker.
+extern const Method<std::string, LedgerState> kGetLedgerState;
+
+// Registers the handlers of kDescribeNode and kGetLedgerState.
 void ServeNodeDescription(Transport& transport, const Federation& federation,
                           const std::filesystem::path& state_directory);
 // The rows of the node's ledger: all, or those of one batch.

@@ -81,8 +81,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DeliveryRequest, imports, attempt_id, start_i
 struct CatalogRequest {
   std::string policy_hash;  // of the client's federation file
   SnapshotVersions versions;
+  std::vector<QueryText> queries;  // if any, only their tables need to be carried over to the running policy
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CatalogRequest, policy_hash, versions)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CatalogRequest, policy_hash, versions, queries)
 
 struct RevocationRequest {
   std::vector<QueryText> queries;

@@ -79,13 +79,8 @@ struct Client::State {
         Clock::now() + timeout);
   }
 
-  bool PublishesSizeBounds() const {
-    return organizations.size_disclosure == SizeDisclosure::kApprovedQueries;
-  }
-
   // The coordinator also publishes them unasked, so a failure here only delays them.
   void WaitForSizeBounds() {
-    if (!PublishesSizeBounds()) return;
     try {
       CallWhileResponsive(
           [&](const CallOptions& options) {
@@ -162,19 +157,19 @@ void Client::DropSnapshot(uint64_t version) { state_->CallCoordinator(kDropSnaps
 
 void Client::PruneSnapshot(uint64_t version) { state_->CallCoordinator(kPruneSnapshot, version); }
 
-CatalogContent Client::GetCatalogContent(const SnapshotVersions& versions) {
-  return state_->CallCoordinator(kGetCatalog, {state_->GetFederation().policy_hash, versions});
+CatalogContent Client::GetCatalogContent(const SnapshotVersions& versions,
+                                         const std::vector<QueryText>& queries) {
+  return state_->CallCoordinator(kGetCatalog, {state_->GetFederation().policy_hash, versions, queries});
 }
 
-Catalog Client::GetCatalog(const SnapshotVersions& versions) {
-  return MakeCatalog(state_->GetFederation(), GetCatalogContent(versions));
+Catalog Client::GetCatalog(const SnapshotVersions& versions, const std::vector<QueryText>& queries) {
+  return MakeCatalog(state_->GetFederation(), GetCatalogContent(versions, queries));
 }
 
 std::vector<ApprovalReport> Client::Approve(const ApprovalRequest& request) {
   ApprovalRequest ordered_request = request;
   ordered_request.order = state_->CallCoordinator(kStartDecision, nullptr);
   std::vector<ApprovalReport> reports = state_->CallCoordinator(kApprove, ordered_request);
-  if (!state_->PublishesSizeBounds()) return reports;
   std::vector<QueryText> queries = request.queries;
   for (size_t index = 0; index < reports.size(); ++index) {
     if (reports[index].refusal || !reports[index].is_required) queries.at(index).sql.clear();

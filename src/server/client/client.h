@@ -41,8 +41,9 @@ class Client {
   void PruneSnapshot(uint64_t version);
 
   // The public metadata that a batch with these version overrides would be compiled against.
-  Catalog GetCatalog(const SnapshotVersions& versions = {});
-  CatalogContent GetCatalogContent(const SnapshotVersions& versions = {});
+  Catalog GetCatalog(const SnapshotVersions& versions = {}, const std::vector<QueryText>& queries = {});
+  CatalogContent GetCatalogContent(const SnapshotVersions& versions = {},
+                                   const std::vector<QueryText>& queries = {});
 
   // Logs this organization's approval of each query that needs it and can run. A refused query is
   // reported, and does not affect the others.

@@ -336,8 +336,9 @@ void ServeBatchAnnouncements(const CoordinatorContext& context) {
 void RerunQueries(const CoordinatorContext& context, const LoggedBatch& original,
                   const std::set<size_t>& queries) {
   CheckPolicyIsCurrent(context);
-  if (original.record->policy_hash != context.federation.policy_hash)
-    CheckCarryOvers(context, original.record->absent_owners);
+  std::vector<QueryText> texts;
+  for (const size_t query : queries) texts.push_back({.sql = original.record->queries.at(query).sql});
+  CheckCarryOvers(context, original.record->absent_owners, texts);
   BatchRecord rerun = MakeRerunRecord(context, original, queries);
   try {
     RefuseObjectedQueries(context, rerun);
@@ -368,7 +369,7 @@ Admission AdmitBatch(const CoordinatorContext& context, const BatchRequest& user
     if (std::optional<Admission> admission = FindRepeatedBatch(context, request, request_hash, logged_id))
       return std::move(*admission);
     CheckPolicyIsCurrent(context);
-    CheckCarryOvers(context, request.absent_owners);
+    CheckCarryOvers(context, request.absent_owners, request.queries, request.arguments);
     BatchRecord record = MakeBatchRecord(context, request, request_hash);
     record.batch_id = logged_id;
     // A delivery during the compilation supersedes an input, which must not refuse a query for good.

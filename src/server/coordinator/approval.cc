@@ -211,7 +211,12 @@ std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context,
                         .start_nanoseconds = request.order.start_nanoseconds};
   context.log.CatchUp(kLogTimeout);
   ValidateTerms(context, request.terms);
-  CheckCarryOvers(context, request.terms.absent_owners);
+  // Only a pin depends on the private snapshots of the other owners.
+  std::set<std::string> ignored_owners = request.terms.absent_owners;
+  for (const auto& [name, organization] : context.federation.organizations) {
+    if (request.pinned_inputs != PinnedInputs::kAll && name != record.recipient) ignored_owners.insert(name);
+  }
+  CheckCarryOvers(context, ignored_owners, request.queries);
   CheckCommandOrder(context, request.order);
   const SnapshotVersions versions = SelectVersions(context);
   Catalog catalog =

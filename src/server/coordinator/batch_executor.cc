@@ -120,7 +120,8 @@ void BatchExecutor::ReconcileBatches() {
   std::vector<const BatchRecord*> records(batches.size());
   std::ranges::transform(batches, records.begin(),
                          [](const LoggedBatch& batch) { return batch.record.get(); });
-  const std::vector<size_t> queue_positions = ListQueuePositions(records, context_.federation);
+  const std::vector<size_t> queue_positions =
+      ListQueuePositions(records, context_.federation, context_.log.ReadState(ListLargePublicVersions));
   std::map<std::string, std::string> wait_reasons;
   for (size_t rank = 0; rank < batches.size(); ++rank) {
     const std::string& batch_id = batches[rank].record->batch_id;

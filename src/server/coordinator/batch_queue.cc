@@ -20,7 +20,8 @@ struct BatchNeeds {
   bool is_small = false;
 };
 
-BatchNeeds GetNeeds(const BatchRecord& batch, const Federation& federation) {
+BatchNeeds GetNeeds(const BatchRecord& batch, const Federation& federation,
+                    const std::set<uint64_t>& large_public_versions) {
   BatchNeeds needs{batch.policy_hash};
   uint64_t shared_rows = 0;
   for (const BatchQuery& query : batch.queries) {
@@ -28,8 +29,11 @@ BatchNeeds GetNeeds(const BatchRecord& batch, const Federation& federation) {
     shared_rows += query.shared_rows;
     for (const std::string& name : query.tables) {
       const auto table = federation.tables.find(name);
-      if (table == federation.tables.end() || table->second.is_public) continue;
-      needs.owners.insert(table->second.owners.begin(), table->second.owners.end());
+      if (table == federation.tables.end()) continue;
+      std::ranges::set_difference(table->second.owners, batch.absent_owners,
+                                  std::inserter(needs.owners, needs.owners.end()));
+      const std::optional<uint64_t> version = FindVersion(batch.versions, name, table->second.publisher);
+      if (version && large_public_versions.contains(*version)) needs.owners.insert(table->second.publisher);
     }
   }
   for (const std::string& party : federation.computing_parties) needs.owners.erase(party);
@@ -39,13 +43,26 @@ BatchNeeds GetNeeds(const BatchRecord& batch, const Federation& federation) {
 
 }  // namespace
 
+std::set<uint64_t> ListLargePublicVersions(const LogState& state) {
+  std::set<uint64_t> versions;
+  for (const std::string& batch_id : state.GetUnfinishedBatchIds()) {
+    for (const auto& [table, parts] : state.GetBatches().at(batch_id).record->versions) {
+      for (const auto& [owner, version] : parts) {
+        if (state.GetSnapshots().at(version).record->public_segments) versions.insert(version);
+      }
+    }
+  }
+  return versions;
+}
+
 std::vector<size_t> ListQueuePositions(const std::vector<const BatchRecord*>& batches,
-                                       const Federation& federation) {
+                                       const Federation& federation,
+                                       const std::set<uint64_t>& large_public_versions) {
   std::vector<size_t> positions;
   std::vector<BatchNeeds> running;
   uint64_t disk_percent = 0;  // with the waiting batches, so that no later batch takes their room
   for (const BatchRecord* batch : batches) {
-    BatchNeeds needs = GetNeeds(*batch, federation);
+    BatchNeeds needs = GetNeeds(*batch, federation, large_public_versions);
     const size_t blocking_count = std::ranges::count_if(running, [&](const BatchNeeds& earlier) {
       return earlier.is_small == needs.is_small && earlier.policy_hash == needs.policy_hash &&
              std::ranges::includes(needs.owners, earlier.owners);

@@ -1,14 +1,14 @@
 // Decides which unfinished batches run, from the log alone, so that all organizations decide alike.
 //
 // A batch waits only behind batches whose stall would stall it too: those with the same policy that read no
-// other owners' tables than it does. Batches that wait for an absent owner therefore block no batch without
-// that owner. Small batches, of a few queries on few shared rows, have a queue of their own.
+// other owners' or publishers' segments than it does. Batches that wait for an absent owner therefore block
+// no batch without that owner. Small batches, of a few queries on few shared rows, have a queue of their own.
 // The one exception is the disk: a batch waits until its checkpoints fit beside those of all earlier batches.
 #pragma once
 
 #include <vector>
 
-#include "log/records.h"
+#include "log/log_state.h"
 
 namespace tercet {
 
@@ -19,9 +19,13 @@ inline constexpr size_t kMaxRunningSmallBatchCount = 48;
 inline constexpr size_t kMaxTotalLargeBatchCount = 32;
 inline constexpr size_t kMaxTotalSmallBatchCount = 96;
 
+// The snapshots of unfinished batches that only their publisher can serve.
+std::set<uint64_t> ListLargePublicVersions(const LogState& state);
+
 // For each of `batches`, which are in the log's order: zero if it may run, otherwise the number of earlier
 // batches. `federation` tells which tables are public.
 std::vector<size_t> ListQueuePositions(const std::vector<const BatchRecord*>& batches,
-                                       const Federation& federation);
+                                       const Federation& federation,
+                                       const std::set<uint64_t>& large_public_versions = {});
 
 }  // namespace tercet

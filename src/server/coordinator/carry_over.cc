@@ -1,12 +1,17 @@
 #include "server/coordinator/carry_over.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
+#include <ranges>
 
 #include "catalog/policy_change.h"
 #include "compiler/import/importer.h"
+#include "compiler/search/trial.h"
 #include "server/coordinator/approval_list.h"
+#include "server/coordinator/policy_lookup.h"
+#include "server/coordinator/query_inputs.h"
 #include "server/sql/template_parser.h"
-#include "server/storage/policy_store.h"
 
 namespace tercet {
 namespace {
@@ -20,116 +25,184 @@ class PolicyBinder {
 
   // std::nullopt if `sql` is invalid under this policy.
   std::optional<ScannedColumns> FindReadColumns(const std::string& sql) {
-    try {
-      return BindQuery(database_, catalog_.federation, BindExampleArguments({{"", sql}}, {})[0].sql)
-          .read_columns;
-    } catch (const UserError&) {
-      return std::nullopt;
-    } catch (const std::logic_error&) {
-      return std::nullopt;
+    const auto [entry, is_new] = read_columns_.try_emplace(sql);
+    if (is_new) {
+      CatchRefusal([&] {
+        entry->second =
+            BindQuery(database_, catalog_.federation, BindExampleArguments({{"", sql}}, {})[0].sql)
+                .read_columns;
+      });
     }
+    return entry->second;
   }
 
  private:
   const Catalog catalog_;
   PublicDatabase database_;
+  std::map<std::string, std::optional<ScannedColumns>> read_columns_;  // by text
 };
 
-class CarryOverBuilder {
+// Whether no query that is valid under both policies can be affected.
+bool KeepsEveryApproval(const Federation& before, const Federation& after) {
+  ScannedColumns columns;
+  for (const auto& [name, table] : after.tables) {
+    if (!before.tables.contains(name)) continue;
+    if (before.tables.at(name).columns.size() != table.columns.size()) return false;
+    for (size_t index = 0; index < table.columns.size(); ++index) columns[name].insert(index);
+  }
+  return KeepsApproval(before, after, columns);
+}
+
+class CarryOverJudge {
  public:
-  explicit CarryOverBuilder(const CoordinatorContext& context)
-      : context_(context), policy_hash_(context.federation.policy_hash) {}
+  explicit CarryOverJudge(const CoordinatorContext& context) : context_(context) {}
 
-  std::set<uint64_t> ListVersions() {
-    std::set<uint64_t> versions;
-    for (const auto& [version, snapshot] :
-         context_.log.ReadState([](const LogState& state) { return state.GetSnapshots(); })) {
-      if (snapshot.owner != context_.organization || snapshot.is_dropped ||
-          snapshot.policy_hashes.contains(policy_hash_))
-        continue;
-      for (const std::string& hash : snapshot.policy_hashes) {
-        const PolicyBinder* before = FindPolicy(hash);
-        if (before != nullptr && KeepsSnapshots(before->GetFederation(), context_.federation,
-                                                snapshot.record->table, snapshot.owner))
-          versions.insert(version);
+  // Each Judge function returns std::nullopt if it lacks what it needs.
+  std::optional<bool> JudgeSnapshot(const LoggedSnapshot& snapshot) {
+    std::optional<bool> verdict = false;
+    for (const std::string& hash : snapshot.policy_hashes) {
+      const PolicyBinder* before = FindPolicy(hash);
+      if (before == nullptr) {
+        verdict.reset();
+      } else if (KeepsSnapshots(before->GetFederation(), context_.federation, snapshot.record->table,
+                                snapshot.owner)) {
+        return true;
       }
     }
-    return versions;
+    return verdict;
   }
 
-  std::vector<CarriedApproval> ListCarriedApprovals() {
-    std::vector<CarriedApproval> carried;
-    const std::vector<Approval> candidates =
-        context_.log.ReadState([&](const LogState& state) { return ListCandidates(state.GetApprovals()); });
-    if (candidates.empty()) return carried;
-    std::map<std::string, std::string> texts;  // by abbreviated ID
-    for (const ApprovalInfo& info : ListApprovals(context_)) {
-      if (info.state != "requested" && !info.sql.empty()) texts[info.id] = info.sql;
-    }
-    std::map<std::pair<std::string, std::string>, bool> verdicts;  // by query ID and policy
-    for (const Approval& approval : candidates) {
-      const auto [verdict, is_new] = verdicts.try_emplace({approval.query.query_id, approval.policy_hash});
-      if (is_new)
-        verdict->second =
-            IsUnaffected(texts[AbbreviateQueryId(approval.query.query_id)], approval.policy_hash);
-      if (verdict->second)
-        carried.push_back({approval.query.sql_hash, approval.recipient, approval.policy_hash});
-    }
-    return carried;
-  }
-
- private:
-  // This organization's latest approval of each text, unless it already holds under the running policy.
-  std::vector<Approval> ListCandidates(const Approvals& approvals) const {
-    std::vector<Approval> candidates;
-    for (const Approval* approval : approvals.ListApprovals("")) {
-      if (approval->owner != context_.organization) continue;
-      const std::string& sql_hash = approval->query.sql_hash;
-      const Approval* current =
-          approvals.FindApproval(approval->owner, sql_hash, approval->recipient, policy_hash_);
-      if (approval->base_index ==
-              approvals.GetDecisionIndex(approval->owner, sql_hash, approval->recipient) &&
-          (current == nullptr || current->base_index < approval->base_index)) {
-        candidates.push_back(*approval);
-      }
-    }
-    return candidates;
-  }
-
-  bool IsUnaffected(const std::string& sql, const std::string& approved_policy_hash) {
-    PolicyBinder* before = FindPolicy(approved_policy_hash);
-    if (before == nullptr) return false;
-    if (!current_policy_) current_policy_.emplace(context_.federation);
-    const std::optional<ScannedColumns> columns = current_policy_->FindReadColumns(sql);
+  std::optional<bool> JudgeApproval(const Approval& approval) {
+    PolicyBinder* before = FindPolicy(approval.policy_hash);
+    if (before == nullptr) return std::nullopt;
+    if (KeepsEveryApproval(before->GetFederation(), context_.federation)) return true;
+    if (!KeepsApproval(before->GetFederation(), context_.federation, {})) return false;
+    const std::string& sql = FindText(approval);
+    if (sql.empty()) return std::nullopt;
+    const std::optional<ScannedColumns> columns =
+        FindPolicy(context_.federation.policy_hash)->FindReadColumns(sql);
     return columns && columns == before->FindReadColumns(sql) &&
            KeepsApproval(before->GetFederation(), context_.federation, *columns);
   }
 
-  // Null if neither the log nor this coordinator's files have the policy.
-  PolicyBinder* FindPolicy(const std::string& hash) {
-    const auto [entry, is_new] = policies_.try_emplace(hash);
-    if (!is_new) return entry->second.get();
-    std::optional<PolicyDocument> document = PolicyStore(context_.state_directory).FindPolicy(hash);
-    context_.log.ReadState([&](const LogState& state) {
-      for (const PolicyRecord& change : state.GetPolicyChanges().ListAdoptions(context_.organization)) {
-        if (change.document.policy_hash == hash) document = change.document;
+ private:
+  // Empty for an approval of format 1, until a batch lists its query.
+  const std::string& FindText(const Approval& approval) {
+    if (!texts_) {
+      texts_.emplace();
+      for (const ApprovalInfo& info : ListApprovals(context_)) {
+        if (info.state != "requested" && !info.sql.empty()) (*texts_)[info.id] = info.sql;
       }
-    });
-    if (document) entry->second = std::make_unique<PolicyBinder>(ParsePolicyDocument(*document));
-    return entry->second.get();
+    }
+    return (*texts_)[AbbreviateQueryId(approval.query.query_id)];
+  }
+
+  // Null if no coordinator has the policy.
+  PolicyBinder* FindPolicy(const std::string& hash) {
+    if (!policies_.contains(hash)) {
+      std::optional<Federation> federation = FindEarlierPolicy(context_, hash);
+      policies_[hash] = federation ? std::make_unique<PolicyBinder>(std::move(*federation)) : nullptr;
+    }
+    return policies_.at(hash).get();
   }
 
   const CoordinatorContext& context_;
-  const std::string& policy_hash_;
-  std::optional<PolicyBinder> current_policy_;
-  std::map<std::string, std::unique_ptr<PolicyBinder>> policies_;  // earlier ones, by hash
+  std::optional<std::map<std::string, std::string>> texts_;        // by abbreviated ID
+  std::map<std::string, std::unique_ptr<PolicyBinder>> policies_;  // by hash
 };
 
 }  // namespace
 
-CarryOverRecord MakeCarryOverRecord(const CoordinatorContext& context) {
-  CarryOverBuilder builder(context);
-  return {context.federation.policy_hash, builder.ListVersions(), builder.ListCarriedApprovals()};
+CarryOverCandidates ListCarryOverCandidates(const LogState& state, const std::string& organization,
+                                            const std::string& policy_hash) {
+  CarryOverCandidates candidates;
+  for (const auto& [version, snapshot] : state.GetSnapshots()) {
+    // The sizes of an approved query are measured with the public tables of its approval, even if they are
+    // dropped.
+    if (snapshot.owner == organization && !snapshot.policy_hashes.contains(policy_hash) &&
+        (!snapshot.is_dropped || snapshot.record->IsPublic()))
+      candidates.snapshots[version] = snapshot;
+  }
+  for (const Approval* approval : state.GetApprovals().ListApprovals("")) {
+    if (approval->owner == organization && approval->policy_hash != policy_hash && !approval->is_ended)
+      candidates.approvals.push_back(*approval);
+  }
+  return candidates;
+}
+
+CarryOverVerdicts JudgeCandidates(const CoordinatorContext& context, const CarryOverCandidates& candidates) {
+  CarryOverJudge judge(context);
+  CarryOverVerdicts verdicts;
+  for (const auto& [version, snapshot] : candidates.snapshots) {
+    const std::optional<bool> is_kept = judge.JudgeSnapshot(snapshot);
+    if (is_kept == true) verdicts.versions.insert(version);
+    if (!is_kept && !snapshot.is_dropped) verdicts.unjudged_versions.insert(version);
+  }
+  verdicts.is_complete = verdicts.unjudged_versions.empty();
+  for (const Approval& approval : candidates.approvals) {
+    const CarriedApproval key{approval.query.sql_hash, approval.recipient, approval.policy_hash};
+    const bool is_carried = context.log.ReadState([&](const LogState& state) {
+      return state.GetApprovals().FindApproval(approval.owner, key.sql_hash, key.recipient,
+                                               context.federation.policy_hash) != nullptr;
+    });
+    const std::optional<bool> is_kept = is_carried ? std::optional(false) : judge.JudgeApproval(approval);
+    if (is_kept == true) verdicts.approvals.push_back(key);
+    if (is_kept) verdicts.judged_approvals.push_back(key);
+    verdicts.is_complete &= is_kept.has_value();
+  }
+  return verdicts;
+}
+
+std::set<std::string> ListAwaitedCoordinators(const CoordinatorContext& context,
+                                              const std::set<std::string>& tables,
+                                              const std::set<std::string>& absent_owners) {
+  const Federation& federation = context.federation;
+  std::map<std::string, std::set<std::string>> tables_by_owner;
+  for (const std::string& name : tables) {
+    const TableDefinition& table = federation.tables.at(name);
+    if (table.is_public) tables_by_owner[table.publisher].insert(name);
+    for (const std::string& owner : table.owners) {
+      if (!absent_owners.contains(owner)) tables_by_owner[owner].insert(name);
+    }
+  }
+  return context.log.ReadState([&](const LogState& state) {
+    std::set<std::string> names;
+    for (const auto& [owner, own_tables] : tables_by_owner) {
+      const PolicyActivation& activation = state.GetPolicyChanges().GetActivation(owner);
+      const bool is_activated = activation.policy_hash == federation.policy_hash;
+      if (is_activated && activation.is_settled) continue;
+      const CarryOverCandidates candidates = ListCarryOverCandidates(state, owner, federation.policy_hash);
+      const auto is_read = [&](const LoggedSnapshot& snapshot) {
+        return !snapshot.is_dropped && own_tables.contains(snapshot.record->table);
+      };
+      const auto is_private = [&](const std::string& name) { return !federation.tables.at(name).is_public; };
+      // An approval that also holds under the running policy needs nothing more.
+      const auto is_missing = [&](const Approval& approval) {
+        return state.GetApprovals().FindApproval(owner, approval.query.sql_hash, approval.recipient,
+                                                 federation.policy_hash) == nullptr;
+      };
+      if (std::ranges::none_of(candidates.snapshots | std::views::values, is_read) &&
+          (std::ranges::none_of(own_tables, is_private) ||
+           std::ranges::none_of(candidates.approvals, is_missing)))
+        continue;
+      std::set<std::string> parties = state.GetPolicyChanges().ListDissentingParties(federation.policy_hash);
+      names.merge(is_activated && !parties.empty() ? parties : std::set{owner});
+    }
+    return names;
+  });
+}
+
+void CheckCarryOvers(const CoordinatorContext& context, const std::set<std::string>& absent_owners,
+                     const std::vector<QueryText>& queries, const QueryArguments& arguments) {
+  const auto all_tables = std::views::keys(context.federation.tables);
+  std::set<std::string> names =
+      ListAwaitedCoordinators(context, {all_tables.begin(), all_tables.end()}, absent_owners);
+  if (!names.empty() && !queries.empty())
+    names = ListAwaitedCoordinators(context, ListRequestedTables(context.federation, queries, arguments),
+                                    absent_owners);
+  if (!names.empty())
+    throw EnvironmentError(
+        fmt::format("the new policy is waiting for the coordinator of {}", fmt::join(names, ", ")));
 }
 
 }  // namespace tercet

@@ -1,10 +1,11 @@
 #include "server/coordinator/domain_tables.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 
 #include "server/answers/value_text.h"
+#include "server/coordinator/carry_over.h"
 #include "server/coordinator/logged_catalog.h"
 
 namespace tercet {
@@ -39,8 +40,6 @@ CatalogContent LoadDomainTables(const CoordinatorContext& context, SnapshotRepli
                                 StorageReservation& reservation,
                                 const std::vector<SnapshotRecord>& pending_records,
                                 const std::string& business_date, SnapshotRequest& request) {
-  const std::set<std::string> pending_publishers = context.log.ReadState(
-      [](const LogState& state) { return state.GetPolicyChanges().GetPendingCarryOvers(); });
   CatalogContent content;
   const auto add_table = [&](const SnapshotRecord& record) {
     if (record.public_rows) content.public_rows[record.table] = *record.public_rows;
@@ -52,15 +51,17 @@ CatalogContent LoadDomainTables(const CoordinatorContext& context, SnapshotRepli
     if (!column.domain_source || column.domain_source->table == request.table) continue;
     const std::string& table = column.domain_source->table;
     const std::string& publisher = context.federation.tables.at(table).publisher;
+    const std::set<std::string> awaited_names = ListAwaitedCoordinators(context, {table});
     if (const auto record = std::ranges::find(pending_records, table, &SnapshotRecord::table);
         record != pending_records.end()) {
       add_table(*record);
     } else if (const auto snapshot = FindSnapshotForDate(context, table, publisher, business_date)) {
       add_table(*snapshot->record);
       if (snapshot->record->public_segments) replicas.RequireSegments(context, *snapshot, reservation);
-    } else if (pending_publishers.contains(publisher)) {
-      throw EnvironmentError(fmt::format(
-          "table {} is waiting for the coordinator of {} to adopt the new policy", table, publisher));
+    } else if (!awaited_names.empty()) {
+      throw EnvironmentError(
+          fmt::format("table {} is waiting for the coordinator of {} to adopt the new policy", table,
+                      fmt::join(awaited_names, ", ")));
     }
   }
   return content;

@@ -76,6 +76,11 @@ EgressAttribution::Purposes EgressAttribution::DescribeLabels(const BatchPlan& p
 }
 
 void EgressAttribution::RecordPlan(const LoggedBatch& batch, const BatchPlan& plan) {
+  context_.transport.GetEgressLedger().RecordBatchStart(batch.log_index);
+  StoreLabels(batch, plan);
+}
+
+void EgressAttribution::StoreLabels(const LoggedBatch& batch, const BatchPlan& plan) {
   try {
     store_.WriteValue(batch.storage_key, nlohmann::json(DescribeLabels(plan)).dump());
   } catch (const EnvironmentError& error) {
@@ -89,7 +94,7 @@ EgressAttribution::Purposes EgressAttribution::LoadPurposes(const std::string& b
   if (const auto text = store_.ReadRestorableValue(batch->storage_key)) return nlohmann::json::parse(*text);
   const auto plan = RecompileBatch(context_, *batch->record);
   if (plan == nullptr) return {};
-  RecordPlan(*batch, *plan);
+  StoreLabels(*batch, *plan);
   return DescribeLabels(*plan);
 }
 

@@ -15,7 +15,8 @@ class EgressAttribution {
  public:
   explicit EgressAttribution(const CoordinatorContext& context);
 
-  // Keeps what the plan's labels stand for, so that an audit needs no compilation. Survives a failed write.
+  // Keeps what the plan's labels stand for, so that an audit needs no compilation. Throws
+  // EnvironmentError unless the ledger has noted the batch's start.
   void RecordPlan(const LoggedBatch& batch, const BatchPlan& plan);
   // Sets EgressRow::queries and EgressRow::rule. Compiles a batch again if its record was lost.
   void AttributeRows(std::vector<EgressRow>& rows);
@@ -29,6 +30,7 @@ class EgressAttribution {
   };
   using Purposes = std::map<std::string, Purpose>;  // by label
 
+  void StoreLabels(const LoggedBatch& batch, const BatchPlan& plan);
   Purposes DescribeLabels(const BatchPlan& plan) const;
   Purposes LoadPurposes(const std::string& batch_id);
 

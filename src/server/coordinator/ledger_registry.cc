@@ -3,16 +3,20 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/threads.h"
-#include "server/api/worker_protocol.h"
+#include "server/api/node_report.h"
+#include "server/coordinator/logged_catalog.h"
 
 namespace tercet {
 namespace {
 
-constexpr std::chrono::minutes kPollInterval{1};
+constexpr std::chrono::seconds kPollInterval{2};
 constexpr std::chrono::seconds kPollTimeout{2};
 const std::string kKey = "version1";
+// Exists from the creation of the coordinator's ledger until the log has shown whether it replaces another.
+const std::string kNewLedgerKey = "new_ledger";
 
 bool HasSentData(const CoordinatorContext& context) {
   const auto has_output = [&](const auto& entry) {
@@ -24,43 +28,89 @@ bool HasSentData(const CoordinatorContext& context) {
       [&](const LogState& state) { return std::ranges::any_of(state.GetBatches(), has_output); });
 }
 
+// The log index of the latest batch after `known_index` whose outputs needed this coordinator, although its
+// ledger lacks the batch's start: the disk is older than the batch. 0 if there is none.
+uint64_t FindForgottenBatch(const CoordinatorContext& context, uint64_t known_index) {
+  const std::vector<LoggedBatch> batches = context.ListBatches([&](const LoggedBatch& batch) {
+    return batch.format >= 3 && batch.log_index > known_index &&
+           !batch.ListQueries(QueryOutcome::Kind::kCommitted).empty();
+  });
+  for (const LoggedBatch& batch : std::views::reverse(batches)) {
+    if (context.transport.GetEgressLedger().HasBatchStart(batch.log_index)) continue;
+    if (context.FindParty(context.organization)) return batch.log_index;
+    const auto reads_own_table = [&](size_t query) {
+      return context.log.ReadState([&](const LogState& state) {
+        return state.ListOwners(*batch.record, batch.record->queries[query]).contains(context.organization);
+      });
+    };
+    if (std::ranges::none_of(batch.ListQueries(QueryOutcome::Kind::kCommitted), reads_own_table)) continue;
+    // A plan can do without an owner whose rows cannot affect the answer.
+    const auto plan = RecompileBatch(context, *batch.record);
+    if (plan == nullptr || std::ranges::count(plan->layouts, context.organization, &RowLayout::owner) > 0)
+      return batch.log_index;
+  }
+  return 0;
+}
+
 }  // namespace
 
 LedgerRegistry::LedgerRegistry(const CoordinatorContext& context)
-    : context_(context), store_(context.state_directory / "ledger_registry") {}
+    : context_(context), store_(context.state_directory / "ledger_registry") {
+  try {
+    if (context_.transport.GetEgressLedger().IsNew()) store_.WriteValue(kNewLedgerKey, "");
+  } catch (const EnvironmentError& error) {
+    spdlog::warn("event=ledger_registry_not_stored cause={:?}", error.what());
+  }
+}
 
 LedgerRegistry::Content LedgerRegistry::LoadContent(uint64_t last_batch_index) const {
   Content content;
   if (const auto text = store_.ReadValue(kKey)) content = nlohmann::json::parse(*text);
-  if (context_.transport.GetEgressLedger().IsNew() && HasSentData(context_))
-    content.losses[context_.transport.GetIdentity().GetPeer().name] = last_batch_index;
+  EgressLedger& ledger = context_.transport.GetEgressLedger();
+  const std::string& name = context_.transport.GetIdentity().GetPeer().name;
+  const uint64_t corrupt_line_count = ledger.GetState("").corrupt_line_count;
+  if (std::exchange(content.corrupt_line_count, corrupt_line_count) < corrupt_line_count ||
+      ((ledger.IsNew() || store_.ReadRestorableValue(kNewLedgerKey)) && HasSentData(context_)))
+    content.losses[name] = last_batch_index;
+  if (const uint64_t index =
+          FindForgottenBatch(context_, content.losses.contains(name) ? content.losses.at(name) : 0))
+    content.losses[name] = index;
   return content;
 }
 
 void LedgerRegistry::UpdateLedgers(bool asks_all) {
   const std::scoped_lock update_lock(update_mutex_);
-  if (const auto now = std::chrono::steady_clock::now(); now >= next_poll_time_) {
+  const std::pair<uint64_t, size_t> batches = context_.log.ReadState([](const LogState& state) {
+    return std::pair(state.GetLastBatchIndex(), state.GetUnfinishedBatchIds().size());
+  });
+  const uint64_t last_batch_index = batches.first;
+  if (const auto now = std::chrono::steady_clock::now();
+      std::exchange(polled_batches_, batches) != batches || now >= next_poll_time_) {
     next_poll_time_ = now + kPollInterval;
     asks_all = true;
   }
-  const uint64_t last_batch_index =
-      context_.log.ReadState([](const LogState& state) { return state.GetLastBatchIndex(); });
   Content content = content_ ? *content_ : LoadContent(last_batch_index);
   const std::vector<WorkerAddress> workers = context_.ListLiveWorkers();
-  std::vector<std::string> ids(workers.size());
+  std::vector<LedgerState> states(workers.size());
   RunInParallel(workers.size(), [&](size_t index) {
-    if (!asks_all && content.workers.contains(workers[index].name)) return;
+    const auto known = content.workers.find(workers[index].name);
+    if (!asks_all && known != content.workers.end()) return;
     try {
-      ids[index] = context_.CallWorker(workers[index], kGetLedgerId, nullptr, kPollTimeout);
+      states[index] = context_.CallWorker(workers[index], kGetLedgerState,
+                                          known == content.workers.end() ? "" : known->second.last_batch_line,
+                                          kPollTimeout);
     } catch (const EnvironmentError& error) {
       spdlog::debug("event=ledger_id_unavailable cause={:?}", error.what());
     }
   });
   for (size_t index = 0; index < workers.size(); ++index) {
     const std::string& name = workers[index].name;
-    if (!ids[index].empty()) {
-      const std::string previous_id = std::exchange(content.workers[name].id, ids[index]);
-      if (!previous_id.empty() && previous_id != ids[index]) content.losses[name] = last_batch_index;
+    if (const LedgerState& state = states[index]; !state.id.empty()) {
+      Ledger& ledger = content.workers[name];
+      if ((!ledger.id.empty() && ledger.id != state.id) || !state.has_known_line ||
+          state.corrupt_line_count > ledger.corrupt_line_count)
+        content.losses[name] = last_batch_index;
+      ledger = {state.id, last_batch_index, state.last_batch_line, state.corrupt_line_count};
     }
     if (content.workers.contains(name)) content.workers[name].last_log_index = last_batch_index;
   }
@@ -71,6 +121,7 @@ void LedgerRegistry::UpdateLedgers(bool asks_all) {
   if (content == stored_content_) return;
   try {
     store_.WriteValue(kKey, nlohmann::json(content).dump());
+    if (!stored_content_) store_.RemoveValue(kNewLedgerKey);
     stored_content_ = content;
   } catch (const EnvironmentError& error) {
     spdlog::debug("event=ledger_registry_not_stored cause={:?}", error.what());  // the next update retries

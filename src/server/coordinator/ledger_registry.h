@@ -1,5 +1,5 @@
-// Remembers which egress ledgers this organization has had, so that `tercet audit` notices the absence of one
-// (format: docs/log.md).
+// Remembers which egress ledgers this organization has had, so that `tercet audit` notices if one is lost,
+// rolled back or corrupt (format: docs/log.md).
 #pragma once
 
 #include <chrono>
@@ -19,7 +19,8 @@ class LedgerRegistry {
  public:
   explicit LedgerRegistry(const CoordinatorContext& context);
 
-  // Registers the ledgers of the live workers. Asks known workers once a minute, or now if `asks_all`.
+  // Registers the ledgers of the live workers. Asks known workers every 2 s, when a batch begins or
+  // ends, and if `asks_all`.
   void UpdateLedgers(bool asks_all);
   // The ledgers that were lost, and those of `unreachable_workers` and of registered workers that are down.
   std::vector<MissingLedger> ListMissingLedgers(const std::vector<std::string>& unreachable_workers) const;
@@ -31,16 +32,20 @@ class LedgerRegistry {
   struct Ledger {
     std::string id;
     uint64_t last_log_index = 0;  // of the latest batch while its node was live
+    std::string last_batch_line;
+    uint64_t corrupt_line_count = 0;
 
     bool operator==(const Ledger&) const = default;
-    NLOHMANN_DEFINE_TYPE_INTRUSIVE(Ledger, id, last_log_index)
+    NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(Ledger, id, last_log_index, last_batch_line,
+                                                corrupt_line_count)
   };
   struct Content {
     std::map<std::string, Ledger> workers;
     std::map<std::string, uint64_t> losses;  // MissingLedger::last_log_index, by node
+    uint64_t corrupt_line_count = 0;         // of the coordinator's ledger
 
     bool operator==(const Content&) const = default;
-    NLOHMANN_DEFINE_TYPE_INTRUSIVE(Content, workers, losses)
+    NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(Content, workers, losses, corrupt_line_count)
   };
 
   Content LoadContent(uint64_t last_batch_index) const;
@@ -52,6 +57,7 @@ class LedgerRegistry {
   std::optional<Content> content_;
   std::optional<Content> stored_content_;
   std::chrono::steady_clock::time_point next_poll_time_;
+  std::pair<uint64_t, size_t> polled_batches_;  // the last batch's index, and the number of unfinished ones
 };
 
 }  // namespace tercet

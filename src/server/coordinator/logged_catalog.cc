@@ -84,7 +84,7 @@ CatalogContent LoadUserCatalog(const CoordinatorContext& context, const CatalogR
     throw UserError("the client's federation file or schema differs from the coordinator's");
   }
   context.log.CatchUp(kLogTimeout);
-  CheckCarryOvers(context, /*absent_owners=*/{});
+  CheckCarryOvers(context, /*absent_owners=*/{}, request.queries);
   return LoadCatalogContent(context, SelectVersions(context, request.versions), context.log.GetIndex());
 }
 

@@ -4,100 +4,189 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "catalog/policy_change.h"
 #include "common/crypto.h"
 #include "common/threads.h"
-#include "server/api/request_validation.h"
 #include "server/api/worker_protocol.h"
-#include "server/coordinator/carry_over.h"
-#include "server/sql/sql_tokens.h"
+#include "server/coordinator/policy_lookup.h"
+#include "server/coordinator/policy_selection.h"
 
 namespace tercet {
 namespace {
 
 constexpr size_t kIdLength = 12;
+constexpr std::chrono::seconds kCarryOverRetryInterval{10};
 
-std::vector<std::string> ListUnfinishedBatches(const CoordinatorContext& context) {
-  return context.log.ReadState([&](const LogState& state) {
-    std::vector<std::string> batch_ids;
-    for (const std::string& batch_id : state.GetUnfinishedBatchIds()) {
-      if (state.GetBatches().at(batch_id).record->policy_hash == context.federation.policy_hash)
-        batch_ids.push_back(batch_id);
-    }
-    return batch_ids;
-  });
+// Until then, no carry-over is logged.
+bool HasOtherPolicy(const LogState& state, const std::string& policy_hash) {
+  return state.GetPolicyChanges().HasChanges() ||
+         std::ranges::any_of(
+             state.GetSnapshots(),
+             [&](const auto& entry) { return entry.second.record->policy_hash != policy_hash; }) ||
+         std::ranges::any_of(state.GetApprovals().ListApprovals(""),
+                             [&](const Approval* approval) { return approval->policy_hash != policy_hash; });
 }
 
-// DuckDB executes a schema to parse it, and this one may be another organization's.
-void CheckSchemaHasNoQuery(const std::string& schema_sql) {
-  size_t position = 0;  // in the statement
-  for (const SqlToken& token : TokenizeSql(schema_sql)) {
-    position = token.Matches(";") ? 0 : position + 1;
-    if ((position == 1 && !token.Matches("create")) || (position == 2 && !token.Matches("table")) ||
-        token.Matches("as"))
-      throw UserError("the proposed schema must consist of plain CREATE TABLE statements");
-  }
+std::string FormatCandidates(const CarryOverCandidates& candidates) {
+  std::string text = fmt::format("{}", std::views::keys(candidates.snapshots));
+  for (const Approval& approval : candidates.approvals)
+    text += fmt::format("\n{} {} {} {}", approval.query.sql_hash, approval.recipient, approval.policy_hash,
+                        approval.base_index);
+  return text;
 }
 
 }  // namespace
 
-std::optional<PolicyDocument> PolicyService::FollowChanges(const std::string& policy_hash) const {
-  return context_.log.ReadState([&](const LogState& state) -> std::optional<PolicyDocument> {
-    const PolicyDocument* last = nullptr;
-    for (const PolicyRecord& change : state.GetPolicyChanges().ListAdoptions(context_.organization)) {
-      if (change.previous_hash == (last == nullptr ? policy_hash : last->policy_hash))
-        last = &change.document;
-    }
-    return last == nullptr ? std::nullopt : std::optional(*last);
-  });
+PolicyService::PolicyService(const CoordinatorContext& context, const Answers& answers, PolicySource source)
+    : context_(context),
+      answers_(answers),
+      source_(std::move(source)),
+      running_(MakePolicyDocument(context.federation)) {
+  ServeEarlierPolicies(context_);
+}
+
+const PolicyDocument* PolicyService::FindDuePolicy(const LogState& state) const {
+  const std::vector<const PolicyDocument*> policies =
+      ListSelectedPolicies(state.GetPolicyChanges(), context_.organization, source_, running_);
+  // After the loss of its disk, a coordinator may first have to finish the batches of an intermediate policy.
+  const PolicyDocument* due =
+      *std::find_if(policies.begin(), policies.end() - 1, [&](const PolicyDocument* policy) {
+        return FindRemainingWork(state, context_.organization, policy->policy_hash, std::time(nullptr))
+            .has_value();
+      });
+  return NeedsRestart(context_.federation, *due) ? due : nullptr;
 }
 
 bool PolicyService::IsRestartDue() const {
-  const std::optional<PolicyDocument> latest = FollowChanges(source_.file_policy.policy_hash);
-  return latest && latest->policy_hash != context_.federation.policy_hash &&
-         ListUnfinishedBatches(context_).empty();
+  return context_.log.ReadState([&](const LogState& state) { return FindDuePolicy(state) != nullptr; });
 }
 
 void PolicyService::FollowAdoptions() {
-  if (const auto latest = IsRestartDue() ? FollowChanges(source_.file_policy.policy_hash) : std::nullopt) {
-    // After the loss of its disk, a coordinator may first have to finish the batches of an intermediate
-    // policy.
-    source_.request_restart(context_.log.ReadState([&](const LogState& state) {
-      for (const PolicyRecord& change : state.GetPolicyChanges().ListAdoptions(context_.organization)) {
-        for (const std::string& batch_id : state.GetUnfinishedBatchIds()) {
-          if (state.GetBatches().at(batch_id).record->policy_hash == change.document.policy_hash)
-            return change.document;
-        }
-      }
-      return *latest;
-    }));
+  const std::optional<PolicyDocument> due = context_.log.ReadState([&](const LogState& state) {
+    const PolicyDocument* policy = FindDuePolicy(state);
+    return policy == nullptr ? std::nullopt : std::optional(*policy);
+  });
+  if (due) {
+    source_.request_restart(*due);
     throw EnvironmentError("the coordinator is restarting with the new policy");
   }
-  const bool is_awaited = context_.log.ReadState([&](const LogState& state) {
+  if (context_.log.ReadState(
+          [&](const LogState& state) { return state.GetPolicyChanges().HasLeft(context_.organization); }))
+    ConfirmDeparture();
+  CarryOver();
+}
+
+void PolicyService::CarryOver() {
+  const std::string& policy_hash = running_.policy_hash;
+  const auto names = std::views::keys(running_.organizations);
+  CarryOverRecord record{.policy_hash = policy_hash,
+                         .file_policy_hash = source_.file_policy.policy_hash,
+                         .organizations = {names.begin(), names.end()}};
+  CarryOverCandidates candidates;
+  bool is_activated = false;
+  const bool is_needed = context_.log.ReadState([&](const LogState& state) {
     const PolicyChanges& changes = state.GetPolicyChanges();
-    return changes.GetPendingCarryOvers().contains(context_.organization) &&
-           !changes.IsReplaced(context_.organization, context_.federation.policy_hash);
+    if (!HasOtherPolicy(state, policy_hash) ||
+        ListSelectedPolicies(changes, context_.organization, source_, running_).back()->policy_hash !=
+            policy_hash)
+      return false;
+    const PolicyActivation& activation = changes.GetActivation(context_.organization);
+    std::set<std::string> dissenting_parties = changes.ListDissentingParties(policy_hash);
+    dissenting_parties.erase(context_.organization);
+    const bool is_same_policy = activation.policy_hash == policy_hash;
+    record.base_index = state.GetIndex();
+    record.is_settled = dissenting_parties.empty() || (is_same_policy && activation.is_settled);
+    is_activated = is_same_policy && activation.file_policy_hash == record.file_policy_hash &&
+                   activation.is_settled == record.is_settled &&
+                   !changes.IsReplaced(context_.organization, policy_hash);
+    candidates = ListCarryOverCandidates(state, context_.organization, policy_hash);
+    return true;
   });
-  if (has_carried_over_ && !is_awaited) return;
-  const CarryOverRecord record = MakeCarryOverRecord(context_);
-  if (is_awaited || !record.versions.empty() || !record.approvals.empty())
+  if (!is_needed) return;
+  // A snapshot or approval that was in transit during the restart can be logged at any later time.
+  std::string state_text = FormatCandidates(candidates);
+  const auto now = std::chrono::steady_clock::now();
+  if (is_activated && state_text == judged_state_ && (!retry_time_ || now < *retry_time_)) return;
+  CarryOverVerdicts verdicts = JudgeCandidates(context_, candidates);
+  record.versions = std::move(verdicts.versions);
+  record.approvals = std::move(verdicts.approvals);
+  if (record.is_settled) record.ended_approvals = std::move(verdicts.judged_approvals);
+  if (!is_activated || !record.versions.empty() || !record.approvals.empty() ||
+      !record.ended_approvals.empty())
     context_.log.CommitRecord(record, kLogTimeout);
-  has_carried_over_ = true;
+  if (!verdicts.is_complete && !retry_time_)
+    spdlog::warn(
+        "event=carry_over_incomplete cause=\"no coordinator has the policy of a snapshot or approval, or the "
+        "log lacks an approved text\"");
+  judged_state_ = std::move(state_text);
+  retry_time_ = verdicts.is_complete ? std::nullopt : std::optional(now + kCarryOverRetryInterval);
+  const std::scoped_lock lock(mutex_);
+  unjudged_versions_ = std::move(verdicts.unjudged_versions);
+}
+
+void PolicyService::ConfirmDeparture() const {
+  DepartureRecord record;
+  const std::string& sequencer = context_.federation.computing_parties[0];
+  const bool is_awaited = context_.log.ReadState([&](const LogState& state) {
+    record.base_index = state.GetIndex();
+    const std::span<const PolicyAdoption> adoptions = state.GetPolicyChanges().ListAdoptions(sequencer);
+    return !adoptions.empty() &&
+           state.GetPolicyChanges().GetDepartureIndex(context_.organization) < adoptions.back().log_index &&
+           FindRemainingWork(state, sequencer, running_.policy_hash, std::time(nullptr));
+  });
+  if (!is_awaited) return;
+  const std::vector<LoggedBatch> batches = context_.ListBatches(
+      [&](const LoggedBatch& batch) { return batch.record->recipient == context_.organization; });
+  const auto is_opened = [&](const CommittedOutput& output) {
+    QueryStatus status;
+    answers_.FillStatus(*output.batch, output.query, status);
+    return status.state != QueryState::kRunning;
+  };
+  const auto has_ended = [&](const LoggedBatch& batch) {
+    return batch.IsFinished() || batch.record->policy_hash != running_.policy_hash;
+  };
+  if (!batches.empty() && std::ranges::all_of(batches, has_ended) &&
+      std::ranges::all_of(ListCommittedOutputs(batches), is_opened))
+    context_.log.CommitRecord(record, kLogTimeout);
 }
 
 std::optional<PolicyDocument> PolicyService::FindSuccessor(const std::string& policy_hash) const {
-  std::optional<PolicyDocument> latest = FollowChanges(policy_hash);
-  const std::string& running_hash = context_.federation.policy_hash;
-  if (policy_hash == running_hash || !latest || latest->policy_hash != running_hash) return std::nullopt;
-  return latest;
+  std::set<std::string> predecessors = {running_.policy_hash};
+  context_.log.ReadState([&](const LogState& state) {
+    for (const PolicyAdoption& adoption :
+         std::views::reverse(state.GetPolicyChanges().ListAdoptions(context_.organization))) {
+      if (predecessors.contains(adoption.vote.document.policy_hash))
+        predecessors.insert(adoption.vote.previous_hash);
+    }
+  });
+  if (policy_hash == running_.policy_hash || !predecessors.contains(policy_hash)) return std::nullopt;
+  return running_;
+}
+
+std::map<std::string, Organization> PolicyService::ListFormerMembers() const {
+  std::map<std::string, Organization> members;
+  const auto add_members = [&](const PolicyDocument& document) {
+    for (const auto& [name, organization] : document.organizations) {
+      if (running_.organizations.contains(name)) continue;
+      AddFormerCertificates(members.try_emplace(name, Organization{name}).first->second, organization);
+    }
+  };
+  add_members(source_.file_policy);
+  context_.log.ReadState([&](const LogState& state) {
+    for (const PolicyAdoption& adoption : state.GetPolicyChanges().ListAdoptions(context_.organization))
+      add_members(adoption.vote.document);
+  });
+  for (auto& [name, organization] : members)
+    AddFormerCertificates(organization, LoadMemberFile(source_.file_directory, name));
+  return members;
 }
 
 // The ID follows from what takes effect, so every voter derives the same from its own copy of the files.
 PolicyRecord PolicyService::MakeRecord(const PolicyDocument& document) const {
   const Federation& current = context_.federation;
-  CheckSchemaHasNoQuery(document.schema_sql);
-  const Federation next = ParsePolicyDocument(document);
+  const Federation next = ParseUntrustedPolicy(document);
   if (next.policy_hash == current.policy_hash) throw UserError("the federation already runs this policy");
   if (next.computing_parties != current.computing_parties)
     throw UserError(
@@ -113,7 +202,10 @@ PolicyRecord PolicyService::MakeRecord(const PolicyDocument& document) const {
     std::ignore = TrustStore(std::map<std::string, std::string>{{name, organization.ca_certificate}});
     if (organization.coordinator_address.empty())
       throw UserError(fmt::format("organizations.{}.address is missing", name));
-    text += nlohmann::json(organization).dump();
+    // Each voter adds the CAs under which it knew a returning organization, so they are no part of the ID.
+    Organization current_keys = organization;
+    current_keys.retired_ca_certificates.clear();
+    text += nlohmann::json(current_keys).dump();
   }
   record.change_id = ComputeSha256Hex(text);
   return record;
@@ -142,8 +234,9 @@ std::map<std::string, PolicyRecord> PolicyService::ListProposals() const {
 
 PolicyStatus PolicyService::GetStatus() const {
   context_.log.CatchUp(kLogTimeout);
-  PolicyStatus status{.document = MakePolicyDocument(context_.federation)};
+  PolicyStatus status{.document = running_};
   for (const auto& [id, record] : ListProposals()) status.proposals.push_back(DescribeChange(record));
+  for (const auto& [name, organization] : ListFormerMembers()) status.former_members.push_back(organization);
   try {
     CheckPolicyIsCurrent(context_);
     CheckCarryOvers(context_, {});
@@ -153,70 +246,120 @@ PolicyStatus PolicyService::GetStatus() const {
   return status;
 }
 
-PolicyChangeInfo PolicyService::VoteForChange(const PolicyVote& vote) const {
-  context_.log.CatchUp(kLogTimeout);
-  const uint64_t base_index = context_.log.GetIndex();
-  // The last vote restarts the coordinator, so its client may repeat it.
-  const std::string adopted_id = context_.log.ReadState([&](const LogState& state) {
-    const auto adoptions = state.GetPolicyChanges().ListAdoptions(context_.organization);
-    const std::string id = adoptions.empty() ? "" : adoptions.back().change_id.substr(0, kIdLength);
-    return !id.empty() &&
-                   (id == vote.id || adoptions.back().document.policy_hash == vote.document.policy_hash)
-               ? id
-               : "";
+std::vector<Diagnosis> PolicyService::DiagnosePolicies() const {
+  std::vector<Diagnosis> diagnoses;
+  try {
+    PolicyStore store(context_.state_directory);
+    store.StorePolicy(source_.file_policy);
+    store.StorePolicy(running_);
+  } catch (const EnvironmentError& error) {
+    diagnoses.push_back({"stored policy", false, error.what()});
+  }
+  const std::scoped_lock lock(mutex_);
+  context_.log.ReadState([&](const LogState& state) {
+    for (const uint64_t version : unjudged_versions_) {
+      const LoggedSnapshot& snapshot = state.GetSnapshots().at(version);
+      if (snapshot.is_dropped || !state.ListSuccessors(version).empty()) continue;
+      diagnoses.push_back(
+          {"earlier policy", false,
+           fmt::format("no coordinator has the policy of snapshot {} of {}; add the table again", version,
+                       snapshot.record->table)});
+    }
   });
-  if (!adopted_id.empty()) return {adopted_id};
+  return diagnoses;
+}
+
+std::optional<std::string> PolicyService::FindAdoptedId(const PolicyVote& vote) const {
+  return context_.log.ReadState([&](const LogState& state) -> std::optional<std::string> {
+    const PolicyChanges& changes = state.GetPolicyChanges();
+    if (changes.ListAdoptions(context_.organization).empty()) return std::nullopt;
+    const PolicyRecord& adopted = changes.ListAdoptions(context_.organization).back().vote;
+    const std::string& policy_hash = adopted.document.policy_hash;
+    std::string id = adopted.change_id.substr(0, kIdLength);
+    if ((id != vote.id && policy_hash != vote.document.policy_hash) ||
+        ListSelectedPolicies(changes, context_.organization, source_, running_).back()->policy_hash !=
+            policy_hash)
+      return std::nullopt;
+    return id;
+  });
+}
+
+PolicyChangeInfo PolicyService::VoteForChange(const PolicyVote& vote) const {
+  // Before any wait, so that the request of an interrupted client cannot override a later decision.
+  const uint64_t base_index = context_.log.GetIndex();
+  context_.log.CatchUp(kLogTimeout);
+  // The last vote restarts the coordinator, so its client may repeat it.
+  if (const std::optional<std::string> id = FindAdoptedId(vote)) return {*id};
   CheckPolicyIsCurrent(context_);
   std::map<std::string, PolicyRecord> proposals = ListProposals();
-  if (!vote.id.empty() && !proposals.contains(vote.id))
+  if (!vote.id.empty() && !proposals.contains(vote.id)) {
+    if (const std::optional<std::string> id = FindAdoptedId(vote)) return {*id};
     throw UserError(fmt::format("no proposal has the ID {}; see `tercet policy show`", vote.id));
+  }
   PolicyRecord record = vote.id.empty() ? MakeRecord(vote.document) : proposals.at(vote.id);
   if (!record.voters.contains(context_.organization))
     throw UserError(
         fmt::format("{} leaves with this change, which does not need its vote", context_.organization));
   record.base_index = base_index;
-  PolicyChangeInfo info = DescribeChange(record);
-  if (!vote.is_dry_run) {
-    context_.log.CommitRecord(record, kLogTimeout);
-    info.missing_voters.erase(context_.organization);
+  for (const auto& [name, former] : ListFormerMembers()) {
+    if (record.document.organizations.contains(name))
+      AddFormerCertificates(record.document.organizations.at(name), former);
   }
+  PolicyChangeInfo info = DescribeChange(record);
+  if (vote.is_dry_run) return info;
+  const auto list_missing_voters = [&] {
+    std::set<std::string> voters = context_.log.ReadState(
+        [&](const LogState& state) { return state.GetPolicyChanges().ListMissingVoters(record); });
+    return FindAdoptedId({.id = info.id}) ? std::set<std::string>() : voters;
+  };
+  try {
+    context_.log.CommitRecord(record, kLogTimeout);
+  } catch (const UserError&) {
+    // The conflicting decision may be an earlier attempt of this command.
+    if (list_missing_voters().contains(context_.organization)) throw;
+  }
+  info.missing_voters = list_missing_voters();
   return info;
 }
 
-void PolicyService::WithdrawVote() const {
-  context_.log.CatchUp(kLogTimeout);
+void PolicyService::WithdrawVote() {
   const PolicyRecord record{.base_index = context_.log.GetIndex()};
-  if (!context_.log.ReadState([&](const LogState& state) {
-        return state.GetPolicyChanges().GetVotes().contains(context_.organization);
-      }))
-    throw UserError(context_.organization + " has no open vote");
-  context_.log.CommitRecord(record, kLogTimeout);
+  context_.log.CatchUp(kLogTimeout);
+  const auto has_vote = [&] {
+    return context_.log.ReadState([&](const LogState& state) {
+      return state.GetPolicyChanges().GetVotes().contains(context_.organization);
+    });
+  };
+  const bool is_retry = has_unconfirmed_withdrawal_.exchange(false);
+  try {
+    if (!has_vote()) throw UserError(context_.organization + " has no open vote");
+    context_.log.CommitRecord(record, kLogTimeout);
+  } catch (const UserError&) {
+    // An earlier attempt has withdrawn the vote, unless an adoption has used it.
+    if (!is_retry || has_vote()) throw;
+    if (context_.log.ReadState([&](const LogState& state) {
+          return state.GetPolicyChanges().IsReplaced(context_.organization, running_.policy_hash);
+        }))
+      throw;
+  } catch (const EnvironmentError&) {
+    has_unconfirmed_withdrawal_ = true;
+    throw;
+  }
 }
 
 void CheckPolicyIsCurrent(const CoordinatorContext& context) {
-  if (!context.log.ReadState([&](const LogState& state) {
-        return state.GetPolicyChanges().IsReplaced(context.organization, context.federation.policy_hash);
-      })) {
-    return;
-  }
-  const std::vector<std::string> batch_ids = ListUnfinishedBatches(context);
-  if (batch_ids.empty())
-    throw EnvironmentError("the new policy is waiting for the restart of this coordinator");
-  throw EnvironmentError(fmt::format(
-      "the new policy is waiting for the end, or the cancellation, of batch {}", fmt::join(batch_ids, ", ")));
-}
-
-void CheckCarryOvers(const CoordinatorContext& context, const std::set<std::string>& absent_owners) {
-  std::set<std::string> names = context.log.ReadState(
-      [](const LogState& state) { return state.GetPolicyChanges().GetPendingCarryOvers(); });
-  std::erase_if(names, [&](const std::string& name) {
-    return absent_owners.contains(name) ||
-           std::ranges::none_of(context.federation.tables,
-                                [&](const auto& table) { return CanPublish(table.second, name); });
+  const std::string& policy_hash = context.federation.policy_hash;
+  const std::string& sequencer = context.federation.computing_parties[0];
+  context.log.ReadState([&](const LogState& state) {
+    if (state.GetPolicyChanges().IsReplaced(context.organization, policy_hash)) {
+      throw EnvironmentError("the new policy is waiting for " +
+                             FindRemainingWork(state, context.organization, policy_hash, std::time(nullptr))
+                                 .value_or("the restart of this coordinator"));
+    }
+    if (state.GetPolicyChanges().IsReplaced(sequencer, policy_hash))
+      throw EnvironmentError(
+          fmt::format("the policy of this coordinator has been replaced at {}", sequencer));
   });
-  if (!names.empty())
-    throw EnvironmentError(
-        fmt::format("the new policy is waiting for the coordinator of {}", fmt::join(names, ", ")));
 }
 
 void CheckWorkerPolicies(const CoordinatorContext& context) {

@@ -2,8 +2,13 @@
 // each coordinator restarts its services, and its workers follow.
 #pragma once
 
+#include <atomic>
+#include <chrono>
+#include <mutex>
 #include <optional>
 
+#include "server/coordinator/answers.h"
+#include "server/coordinator/carry_over.h"
 #include "server/coordinator/context.h"
 #include "server/storage/policy_store.h"
 
@@ -12,38 +17,52 @@ namespace tercet {
 // Thread-safe.
 class PolicyService {
  public:
-  PolicyService(const CoordinatorContext& context, PolicySource source)
-      : context_(context), source_(std::move(source)) {}
+  PolicyService(const CoordinatorContext& context, const Answers& answers, PolicySource source);
 
-  // Requests a restart, and throws EnvironmentError, once an adopted change is due. One thread calls it.
+  // Requests a restart, and throws EnvironmentError, once another policy is due. Otherwise logs what the
+  // running one carries over. One thread calls it.
   void FollowAdoptions();
   bool IsRestartDue() const;
 
   // The running policy, if adopted changes lead to it from the different `policy_hash` of a user's file.
   std::optional<PolicyDocument> FindSuccessor(const std::string& policy_hash) const;
   PolicyStatus GetStatus() const;
+  // Repairs the stored copy of the running policy, and reports what could not be carried over.
+  std::vector<Diagnosis> DiagnosePolicies() const;
   // Throws UserError if the change is invalid or cannot work.
   PolicyChangeInfo VoteForChange(const PolicyVote& vote) const;
-  void WithdrawVote() const;
+  void WithdrawVote();
 
  private:
-  // The last of the changes that this organization has adopted, starting from `policy_hash`.
-  std::optional<PolicyDocument> FollowChanges(const std::string& policy_hash) const;
+  // Null if the running policy stays for now. Points into `state` or this object.
+  const PolicyDocument* FindDuePolicy(const LogState& state) const;
+  void CarryOver();
+  // If this organization leaves, tells the others once it has stored its answers.
+  void ConfirmDeparture() const;
+  // The revocations and CAs under which this coordinator has known the organizations that have left, by name.
+  std::map<std::string, Organization> ListFormerMembers() const;
+
   PolicyRecord MakeRecord(const PolicyDocument& document) const;
   PolicyChangeInfo DescribeChange(const PolicyRecord& record) const;
   // The valid open votes on changes of the running policy, by abbreviated ID.
   std::map<std::string, PolicyRecord> ListProposals() const;
+  // The ID of the change that `vote` names, if it has been adopted and is still this organization's choice.
+  std::optional<std::string> FindAdoptedId(const PolicyVote& vote) const;
 
   const CoordinatorContext& context_;
+  const Answers& answers_;
   const PolicySource source_;
-  bool has_carried_over_ = false;
+  const PolicyDocument running_;
+  std::string judged_state_;                                         // what the last carry-over depended on
+  std::optional<std::chrono::steady_clock::time_point> retry_time_;  // if it was incomplete
+  std::atomic<bool> has_unconfirmed_withdrawal_ = false;
+  mutable std::mutex mutex_;
+  std::set<uint64_t> unjudged_versions_;  // guarded by mutex_
 };
 
-// Throws EnvironmentError while this organization is between the adoption of a change and its restart.
+// Throws EnvironmentError while this organization, or the sequencer's, is between the adoption of a change
+// and its restart.
 void CheckPolicyIsCurrent(const CoordinatorContext& context);
-// Throws EnvironmentError while a member other than `absent_owners` has yet to carry over its snapshots and
-// approvals.
-void CheckCarryOvers(const CoordinatorContext& context, const std::set<std::string>& absent_owners);
 // Throws EnvironmentError while a live worker runs another policy.
 void CheckWorkerPolicies(const CoordinatorContext& context);
 

@@ -264,7 +264,8 @@ void SizePublisher::PublishBounds() {
 }
 
 std::vector<std::vector<SizeBoundInfo>> SizePublisher::DescribeBounds(const std::vector<QueryText>& queries) {
-  if (queries.empty()) return {};
+  if (queries.empty() || context_.federation.size_disclosure != SizeDisclosure::kApprovedQueries)
+    return std::vector<std::vector<SizeBoundInfo>>(queries.size());
   const std::scoped_lock lock(mutex_);
   const SnapshotVersions versions = SelectVersions(context_);
   const CatalogContent content =

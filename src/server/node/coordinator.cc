@@ -89,7 +89,7 @@ class Coordinator : public Node {
         answers_(context_),
         egress_attribution_(context_),
         ledger_registry_(context_),
-        policy_service_(context_, policy_source),
+        policy_service_(context_, answers_, policy_source),
         executor_(context_, replicas_, output_shares_, egress_attribution_),
         status_service_(context_, executor_, answers_) {
     ServeCoordinators();
@@ -198,6 +198,7 @@ class Coordinator : public Node {
       std::vector<Diagnosis> diagnoses = DiagnoseOrganization(
           context_, replicas_, output_shares_,
           policy_service_.FindSuccessor(policy_hash) ? federation_.policy_hash : policy_hash);
+      std::ranges::copy(policy_service_.DiagnosePolicies(), std::back_inserter(diagnoses));
       std::ranges::copy(monitor_->GetDiagnoses(), std::back_inserter(diagnoses));
       return diagnoses;
     });

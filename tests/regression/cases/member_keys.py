@@ -1,6 +1,9 @@
 """Revocations and new CAs take effect however an organization joined, and a repeated `init` keeps them."""
 
+import os
 import shutil
+import subprocess
+from pathlib import Path
 
 from operations import OTHER_LIMIT, PARTIES, Deployment, check_revoked_key_is_rejected, deploy
 from support import Federation, check_condition, check_rows, check_success
@@ -74,3 +77,26 @@ def case_repeated_init_keeps_edited_policy(federation: Federation) -> None:
     check_success(federation.run_command(*arguments, policy_file), "`init` with a new policy")
     text = path.read_text()
     check_condition("777" in text and "0" * 64 in text, "the new limit and the revocation", text)
+
+
+def case_install_nodes_after_ca_rotation(federation: Federation) -> None:
+    """A node that `install-nodes` installed has the retired CA that its federation file names."""
+    package = federation.directory / "package"
+    shutil.copytree(Path(__file__).parents[3] / "packaging/systemd", package / "share/tercet/systemd")
+    for name in ("bin", "lib"):
+        (package / name).mkdir()
+    with deploy(federation, ["b"]) as deployment:
+        deployment.rotate_certificate_authority("b")
+        deployment.stop_nodes("c/worker1")
+        # With DESTDIR, the script only copies files below that directory.
+        subprocess.run(
+            ["sh", package / "share/tercet/systemd/install-nodes", federation.directory / "c", "worker1"],
+            env={**os.environ, "DESTDIR": str(federation.directory / "root")},
+            check=True,
+        )
+        installed_directory = federation.directory / "root/var/lib/tercet"
+        names = {path.name for path in installed_directory.iterdir()}
+        check_condition("retired.crt" in names and "ca.key" not in names, "retired.crt and no ca.key", names)
+        deployment.start_nodes("root/var/lib/tercet/worker1")
+        deployment.load_amount("b", 1)
+        check_rows(deployment.run_sum(["b"]), [["1"]])

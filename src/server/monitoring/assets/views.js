@@ -101,11 +101,14 @@ export function createEgressTable({ rows, unreachable_nodes: unreachableNodes, r
   const createRow = (tag, cells) => createElement("tr", {}, cells.map((cell) => createElement(tag, {}, cell)));
   const dataRows = Object.entries(EGRESS_CLASSES).flatMap(([egressClass, { name, kind }]) =>
     rows
-      .filter((row) => row.class === egressClass && row.bytes > 0)
-      .map((row) => createRow("td", [createElement("span", { class: `marker ${kind}` }, name), row.recipient, row.rule, formatBytes(row.bytes)])),
+      .filter((row) => row.class === egressClass)
+      .map((row) => createRow("td", [createElement("span", { class: `marker ${kind}` }, name), row.recipient, row.rule, row.bytes > 0 ? formatBytes(row.bytes) : "none counted"])),
   );
+  const hasUncountedRow = rows.some((row) => row.class in EGRESS_CLASSES && row.bytes === 0);
   return [
-    dataRows.length ? createElement("table", {}, createRow("th", ["Content", "To", "Permitted by", "Size"]), dataRows) : createNote("Nothing has left for this batch."),
+    dataRows.length ? createElement("table", {}, createRow("th", ["Content", "To", "Permitted by", "Size"]), dataRows) : null,
+    dataRows.length || unreachableNodes.length ? null : createNote("Nothing has left for this batch."),
+    hasUncountedRow ? createNote("Permitted content may have left although none is counted: a crash loses the last second's counts.") : null,
     unreachableNodes.length ? createElement("p", { class: "alert" }, `The ledger of ${unreachableNodes.join(", ")} is missing from these sums.`) : null,
   ];
 }
