@@ -6,7 +6,10 @@
 namespace tercet {
 
 BigInt GetSmallTotalBound(const ColumnDefinition& column) {
-  return std::max<BigInt>(16 * GetTypeRange(column.type).GetMagnitude(), BigInt(1) << 56);
+  const Range range = GetTypeRange(column.type);
+  // Stored manifests may claim a small total for any UBIGINT column, so its bound is one that always holds.
+  if (!GetTypeRange(kBigintType).Contains(range)) return range.GetMagnitude() << 64;
+  return std::max<BigInt>(16 * range.GetMagnitude(), BigInt(1) << 56);
 }
 
 uint64_t RoundCountBound(uint64_t count) {

@@ -81,6 +81,12 @@ void ColumnVector::AppendValues(const ResultColumn& column, size_t row_count) {
   }
 }
 
+void ColumnVector::AppendString(std::optional<std::string_view> text) {
+  values.push_back(text ? strings.AddString(*text) : 0);
+  validity.push_back(text ? 1 : 0);
+  has_nulls |= !text;
+}
+
 void ColumnVector::ClearRows() {
   values.clear();
   validity.clear();

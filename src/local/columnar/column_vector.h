@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -44,6 +45,8 @@ struct ColumnVector {
   bool HasStrings() const;
   // The values of `column` must fit `type`, at its scale. Those of a HUGEINT may also become text.
   void AppendValues(const ResultColumn& column, size_t row_count);
+  // For a VARCHAR vector. std::nullopt is NULL.
+  void AppendString(std::optional<std::string_view> text);
   // Keeps `strings`.
   void ClearRows();
 

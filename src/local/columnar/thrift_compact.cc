@@ -30,6 +30,11 @@ void ThriftStruct::AddFieldHeader(int field_id, ThriftType type) {
   if (!is_short) AppendZigzagInteger(bytes_, field_id);
 }
 
+ThriftStruct& ThriftStruct::AddBoolean(int field_id, bool value) {
+  AddFieldHeader(field_id, value ? ThriftType::kTrue : ThriftType::kFalse);
+  return *this;
+}
+
 ThriftStruct& ThriftStruct::AddInt32(int field_id, int64_t value) {
   Check(std::in_range<int32_t>(value), "a Thrift i32 field overflows");
   AddFieldHeader(field_id, ThriftType::kInt32);
@@ -92,8 +97,12 @@ std::map<int64_t, int64_t> ReadThriftStruct(std::istream& input, size_t depth) {
     } else if (type == kBinary || type == kInt8) {
       input.ignore(type == kInt8 ? 1 : static_cast<uint32_t>(ReadVarint(input)));
     } else if (type == kStruct && depth < kMaxStructDepth) {
-      ReadThriftStruct(input, depth + 1);
-    } else if (type != kTrue && type != kFalse) {
+      for (const auto& [nested_id, value] : ReadThriftStruct(input, depth + 1)) {
+        if (depth == 0) integers[GetNestedFieldId(field_id, nested_id)] = value;
+      }
+    } else if (type == kTrue || type == kFalse) {
+      integers[field_id] = type == kTrue ? 1 : 0;
+    } else {
       input.setstate(std::ios::failbit);
     }
   }

@@ -31,6 +31,7 @@ class ThriftStruct {
   // `last_field_id` is that of the preceding field, if this continues a struct.
   explicit ThriftStruct(int last_field_id = 0) : last_field_id_(last_field_id) {}
 
+  ThriftStruct& AddBoolean(int field_id, bool value);
   ThriftStruct& AddInt32(int field_id, int64_t value);
   ThriftStruct& AddInt64(int field_id, uint64_t value);
   ThriftStruct& AddBinary(int field_id, std::string_view bytes);
@@ -46,9 +47,14 @@ class ThriftStruct {
   int last_field_id_;
 };
 
+constexpr int64_t GetNestedFieldId(int64_t struct_field_id, int64_t field_id) {
+  return (struct_field_id << 16) + field_id;
+}
+
 // These set the failbit of `input` if it is malformed.
 uint64_t ReadVarint(std::istream& input);
-// Reads a struct that has no list, and returns its integer fields by ID.
+// Reads a struct that has no list. Returns its integer and Boolean fields by ID, and those of the structs
+// that it directly contains by GetNestedFieldId.
 std::map<int64_t, int64_t> ReadThriftStruct(std::istream& input, size_t depth = 0);
 
 }  // namespace tercet

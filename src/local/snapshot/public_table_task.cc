@@ -39,6 +39,18 @@ PublicColumnStatistics ComputeColumnStatistics(DuckDbConnection& connection, con
   return statistics;
 }
 
+// DuckDB's sort normalizes the values of its keys, such as -0.0, so it only supplies their order.
+std::vector<SqlRow> ReadSortedRows(DuckDbConnection& connection, const std::string& source) {
+  std::vector<SqlRow> rows = connection.QueryRows("FROM " + source).rows;
+  std::vector<SqlRow> sorted_rows;
+  sorted_rows.reserve(rows.size());
+  for (const SqlRow& key :
+       connection.QueryRows("SELECT *, row_number() OVER () FROM " + source + " ORDER BY ALL NULLS FIRST")
+           .rows)
+    sorted_rows.push_back(std::move(rows.at(GetCount(key.back()) - 1)));
+  return sorted_rows;
+}
+
 }  // namespace
 
 TaskSummary RunPublicTableTask(TaskDatabase& database, const SnapshotTaskContext& context) {
@@ -48,8 +60,7 @@ TaskSummary RunPublicTableTask(TaskDatabase& database, const SnapshotTaskContext
   const uint64_t row_count =
       GetCount(database.GetConnection().QueryRows("SELECT count(*) FROM " + source).rows[0][0]);
   if (row_count <= kMaxSmallPublicRows) {
-    std::vector<SqlRow> rows =
-        database.GetConnection().QueryRows("FROM " + source + " ORDER BY ALL NULLS FIRST").rows;
+    std::vector<SqlRow> rows = ReadSortedRows(database.GetConnection(), source);
     if (nlohmann::json(rows).dump().size() <= kMaxLoggedRowBytes) return {.public_rows = std::move(rows)};
   }
   PublicTableStatistics statistics{.row_count = row_count};

@@ -105,7 +105,7 @@ uint64_t GetMaxLength(const TableRules& rules, size_t column, const ColumnSummar
 
 bool HasSmallTotal(const ColumnDefinition& column, const ColumnSummary& summary) {
   constexpr double kRoundingMargin = 1.001;
-  return IsIntegerOrDecimal(column.type) && !ColumnVector(column.type).HasStrings() &&
+  return IsIntegerOrDecimal(column.type) && GetTypeRange(kBigintType).Contains(GetTypeRange(column.type)) &&
          summary.magnitude_sum * kRoundingMargin <= GetSmallTotalBound(column).get_d();
 }
 

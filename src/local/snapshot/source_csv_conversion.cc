@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "common/error.h"
-#include "local/snapshot/source_csv_reader.h"
 #include "local/snapshot/source_csv_spelling.h"
 #include "local/snapshot/table_columns.h"
 
@@ -16,17 +15,14 @@ constexpr size_t kMaxQuotedValueLength = 100;
 
 class CsvConverter {
  public:
-  CsvConverter(TaskDatabase& database, const TableDefinition& table, const SourceFile& file)
-      : database_(database),
-        table_(table),
-        file_(file),
-        reader_(database, table, file),
-        source_(reader_.FormatTextRows()) {}
+  CsvConverter(TaskDatabase& database, const TableDefinition& table, const SourceFile& file,
+               const CsvReader& reader)
+      : database_(database), table_(table), file_(file), reader_(reader), source_(reader_.FormatTextRows()) {}
 
   std::string ConvertRows() {
     const std::vector<std::string> names = GetPositionalNames(GetAllColumnIndexes(table_));
-    const SqlRow flags = FlagColumns(names);
-    if (IsSet(flags.back())) RefuseEmptyRow();
+    const SqlRow flags = FlagColumns();
+    std::vector<std::string> texts;
     std::vector<std::string> items;
     for (size_t column = 0; column < names.size(); ++column) {
       const SqlType& type = table_.columns[column].type;
@@ -35,47 +31,54 @@ class CsvConverter {
         if (type.kind == TypeKind::kVarchar) RefuseText(column);
         text = ChooseSpelling(column).canonical_text;
       }
-      items.push_back(fmt::format("CAST({} AS {}) AS {}", text, type.name, names[column]));
+      texts.push_back(text + " AS " + names[column]);
+      items.push_back(FormatTextCast(names[column], type) + " AS " + names[column]);
     }
-    return fmt::format("(SELECT {} FROM {})", JoinSql(items), source_);
+    return fmt::format("(SELECT {} FROM (SELECT {} FROM {}))", JoinSql(items), JoinSql(texts), source_);
   }
 
  private:
   static bool IsSet(const SqlValue& flag) { return flag == SqlValue(BigInt(1)); }
 
+  bool IsPartitionColumn(size_t column) const { return !reader_.GetLayout().column_fields.contains(column); }
+
+  // Exporters name a partition's directory in DuckDB's spelling, whatever the options of its files.
+  std::string FormatPlainFlag(size_t column) const {
+    const std::string name = GetPositionalName(column);
+    const CsvFormat& format =
+        IsPartitionColumn(column) ? CsvFormat{.decimal_separator = "."} : file_.csv_format;
+    return fmt::format(
+        "bool_or({} IS NOT NULL AND ({}) IS NOT TRUE)", name,
+        FormatPlainCheck(name, table_.columns[column].type, format, reader_.GetLayout().separator));
+  }
+
   // A file with a space after each separator would store keys that match no other owner's.
   std::string FormatSpaceFlag(size_t column) const {
-    if (file_.csv_format.trims_spaces) return "FALSE";
-    return fmt::format("{}(starts_with({}, ' '))", reader_.IsHeaderPadded() ? "bool_or" : "bool_and",
+    if (file_.csv_format.trims_spaces || IsPartitionColumn(column)) return "FALSE";
+    return fmt::format("{}(starts_with({}, ' '))",
+                       reader_.GetLayout().is_header_padded ? "bool_or" : "bool_and",
                        GetPositionalName(column));
   }
 
   // Also flags a column of a file that quotes every field, and so spells NULL and the empty string alike.
   std::string FormatTextFlag(size_t column) const {
     const CsvFormat& format = file_.csv_format;
-    if (!reader_.IsHeaderQuoted() || !table_.columns[column].is_nullable || !format.quoted_empty.empty() ||
-        !format.null_text.empty()) {
+    if (!reader_.GetLayout().is_header_quoted || IsPartitionColumn(column) ||
+        !table_.columns[column].is_nullable || !format.quoted_empty.empty() || !format.null_text.empty()) {
       return FormatSpaceFlag(column);
     }
     return fmt::format("{0} OR (bool_or({1} = '') AND count({1}) = count(*))", FormatSpaceFlag(column),
                        GetPositionalName(column));
   }
 
-  // One scan, which is all that a clean file costs. Flags each column that needs more than a plain cast, and
-  // last whether a row is ambiguous.
-  SqlRow FlagColumns(const std::vector<std::string>& names) {
-    const CsvFormat& format = file_.csv_format;
+  // One scan, which is all that a clean file costs. Flags each column that needs more than a plain cast.
+  SqlRow FlagColumns() {
     std::vector<std::string> items;
-    for (size_t column = 0; column < names.size(); ++column) {
-      const SqlType& type = table_.columns[column].type;
-      const std::string& name = names[column];
-      items.push_back(type.kind == TypeKind::kVarchar
-                          ? FormatTextFlag(column)
-                          : fmt::format("bool_or({} IS NOT NULL AND NOT ({}))", name,
-                                        FormatPlainCheck(name, type, format, reader_.GetSeparator())));
+    items.reserve(table_.columns.size());
+    for (size_t column = 0; column < table_.columns.size(); ++column) {
+      const bool is_text = table_.columns[column].type.kind == TypeKind::kVarchar;
+      items.push_back(is_text ? FormatTextFlag(column) : FormatPlainFlag(column));
     }
-    const bool is_empty_row_ambiguous = format.empty_rows.empty() && !SkipsEmptyRows(table_, format);
-    items.emplace_back(is_empty_row_ambiguous ? "bool_or(is_empty)" : "FALSE");
     return database_.GetConnection()
         .QueryRows(fmt::format("SELECT {} FROM {}", JoinSql(items), source_))
         .rows[0];
@@ -120,7 +123,7 @@ class CsvConverter {
     if (matches.empty()) RefuseInvalidValue(column, std::ranges::max(mismatch_rows));
 
     const std::string& text = matches[0].canonical_text;
-    conditions = {fmt::format("NOT ({})", FormatExactnessCheck(text, type))};
+    conditions = {fmt::format("({}) IS NOT TRUE", FormatExactnessCheck(text, type))};
     for (size_t index = 1; index < matches.size(); ++index) {
       conditions.push_back(fmt::format("{} <> {}", text, matches[index].canonical_text));
     }
@@ -166,26 +169,18 @@ class CsvConverter {
         R"("" is ambiguous in a file that quotes every field; state --quoted-empty null or --quoted-empty text)");
   }
 
-  [[noreturn]] void RefuseEmptyRow() {
-    const uint64_t row_number = FindFirstRows({"is_empty"})[0];
-    throw UserError(
-        fmt::format("{}: line {}: the empty row is ambiguous, because every column of {} may be NULL; state "
-                    "--empty-rows skip "
-                    "or --empty-rows keep",
-                    file_.path, reader_.FindLineNumber(row_number), table_.name));
-  }
-
   TaskDatabase& database_;
   const TableDefinition& table_;
   const SourceFile& file_;
-  const CsvReader reader_;
+  const CsvReader& reader_;
   const std::string source_;
 };
 
 }  // namespace
 
-std::string ConvertCsvRows(TaskDatabase& database, const TableDefinition& table, const SourceFile& file) {
-  return CsvConverter(database, table, file).ConvertRows();
+std::string ConvertCsvRows(TaskDatabase& database, const TableDefinition& table, const SourceFile& file,
+                           const CsvReader& reader) {
+  return CsvConverter(database, table, file, reader).ConvertRows();
 }
 
 }  // namespace tercet

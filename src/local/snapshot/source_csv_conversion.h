@@ -6,6 +6,7 @@
 
 #include <string>
 
+#include "local/snapshot/source_csv_reader.h"
 #include "local/snapshot/source_file.h"
 #include "local/task_database.h"
 
@@ -14,6 +15,7 @@ namespace tercet {
 // A FROM item with the columns of `table` in their types, under their positional names. Throws UserError
 // naming the file, the line, the column and the value that is invalid or ambiguous, and the option that
 // helps.
-std::string ConvertCsvRows(TaskDatabase& database, const TableDefinition& table, const SourceFile& file);
+std::string ConvertCsvRows(TaskDatabase& database, const TableDefinition& table, const SourceFile& file,
+                           const CsvReader& reader);
 
 }  // namespace tercet

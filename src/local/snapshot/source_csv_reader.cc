@@ -3,11 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <ranges>
+#include <optional>
 
 #include "common/ascii.h"
 #include "common/error.h"
-#include "local/snapshot/source_csv_spelling.h"
+#include "local/columnar/parquet_writer.h"
+#include "local/snapshot/source_csv_record_checker.h"
 #include "local/snapshot/source_csv_text.h"
 #include "local/snapshot/source_paths.h"
 #include "local/snapshot/table_columns.h"
@@ -15,263 +16,229 @@
 namespace tercet {
 namespace {
 
-constexpr size_t kMaxTitleLineCount = 50;
-constexpr size_t kMaxFieldCount = 4096;
-const std::vector<std::string> kSeparators = {",", ";", "\t", "|"};
+constexpr size_t kMaxRowGroupRows = 122'880;
+constexpr size_t kMaxRowGroupBytes = 16 << 20;
 
-std::string NormalizeName(const std::string& name) {
-  const size_t first = name.find_first_not_of(' ');
-  if (first == std::string::npos) return "";
-  std::string normalized = ConvertToLowerCase(name.substr(first, name.find_last_not_of(' ') + 1 - first));
-  std::ranges::replace(normalized, ' ', '_');
-  std::ranges::replace(normalized, '\n', '_');
-  std::erase(normalized, '\r');
-  return normalized;
-}
-
-std::vector<std::string> SplitHeader(std::string_view line, std::string_view separator) {
-  std::vector<std::string> names(1);
-  for (bool is_quoted = false; !line.empty();) {
-    const bool is_separator = !is_quoted && line.starts_with(separator);
-    if (is_separator) {
-      names.emplace_back();
-    } else if (line[0] == '"') {
-      is_quoted = !is_quoted;
-    } else {
-      names.back() += line[0];
-    }
-    line.remove_prefix(is_separator ? separator.size() : 1);
-  }
-  std::ranges::transform(names, names.begin(), NormalizeName);
-  return names;
-}
-
-std::string GetText(const SqlValue& value) {
-  return std::holds_alternative<std::string>(value) ? std::get<std::string>(value) : "";
-}
-
-std::string GetFieldName(size_t field) { return fmt::format("field_{}", field); }
-
-std::vector<std::string> ListSeparators(const CsvFormat& format) {
-  if (format.separator.size() > 1) return {std::string{kUnitSeparator}};
-  return format.separator.empty() ? kSeparators : std::vector{format.separator};
-}
-
-// The line at `index`, with the following ones up to the end of its last quoted field. Unchanged if there is
-// no end.
-std::string JoinQuotedLines(const std::vector<std::string>& lines, size_t index) {
-  std::string record = lines[index];
-  for (size_t next = index + 1; std::ranges::count(record, '"') % 2 == 1; ++next) {
-    if (next == lines.size()) return lines[index];
-    record += '\n' + lines[next];
-  }
-  return record;
-}
-
-}  // namespace
-
+// Whether a row of only separators is skipped. Otherwise it is a row of NULLs.
 bool SkipsEmptyRows(const TableDefinition& table, const CsvFormat& format) {
   if (!format.empty_rows.empty()) return format.empty_rows == "skip";
   return table.owner_column || !std::ranges::all_of(table.columns, &ColumnDefinition::is_nullable);
 }
 
-CsvReader::CsvReader(TaskDatabase& database, const TableDefinition& table, const SourceFile& file)
-    : database_(database), table_(table), file_(file), text_path_(file.path) {
-  if (file.needs_normalization) WriteNormalizedCsv(file, text_path_ = database.MakeTemporaryPath());
-  file.csv_format.has_no_header ? AssumeSchemaOrder() : FindHeader();
-  if (field_names_.size() > kMaxFieldCount) {
-    throw UserError(fmt::format("{}: line {} has {} fields, but at most {} are supported", file.path,
-                                header_line_index_ + 1, field_names_.size(), kMaxFieldCount));
-  }
-  MatchColumns();
-  if (!file.csv_format.has_no_header) CountTitleRecords();
+bool StartsWithLetter(std::string_view text) {
+  return !text.empty() && ConvertLetterToLowerCase(text[0]) >= 'a' &&
+         ConvertLetterToLowerCase(text[0]) <= 'z';
 }
 
-// The parallel reader guesses where a record starts, and fails on some quoted line breaks and blank lines.
-// The other one silently drops the rows after an unclosed quote, for which ScanCsvText checks.
-std::string CsvReader::FormatCommonOptions() const {
-  const std::string extension = ConvertToLowerCase(text_path_.extension());
-  const std::map<std::string, std::string> compressions = {{".gz", "gzip"}, {".zst", "zstd"}};
-  return fmt::format(
-      "{}, auto_detect = false, header = false, hive_partitioning = false, parallel = {}, compression = '{}'",
-      QuoteInputPath(text_path_), !file_.needs_sequential_reader,
-      compressions.contains(extension) ? compressions.at(extension) : "none");
+// The fields of the table's columns, then the other labels and the line number.
+std::vector<NamedColumn> ListRowColumns(const CsvLayout& layout) {
+  std::vector<NamedColumn> columns;
+  columns.reserve(layout.column_fields.size() + 2);
+  for (const auto& [column, field] : layout.column_fields)
+    columns.push_back({GetPositionalName(column), kVarcharType});
+  columns.push_back({"other_labels", kVarcharType});
+  columns.push_back({"line_number", kBigintType});
+  return columns;
 }
 
-// A blank line is NULL.
-std::string CsvReader::FormatLines() const {
-  return fmt::format(
-      "read_csv({}, delim = chr(1), quote = '', escape = '', strict_mode = false, columns = {{line: "
-      "'VARCHAR'}})",
-      FormatCommonOptions());
-}
-
-std::string CsvReader::FormatRecords(size_t skipped_record_count, std::string_view extra_options) const {
-  std::vector<std::string> fields(field_names_.size());
-  for (size_t field = 0; field < fields.size(); ++field) fields[field] = GetFieldName(field) + ": 'VARCHAR'";
-  // In a file of one column, DuckDB 1.5.1 reads a blank line once for each empty string in nullstr.
-  const std::string& null_text = file_.csv_format.null_text;
-  return fmt::format(
-      R"(read_csv({}, delim = {}, quote = '"', escape = {}, allow_quoted_nulls = {}, nullstr = [''{}], )"
-      "skip = {}, columns = {{{}}}{})",
-      FormatCommonOptions(), QuoteString(separator_),
-      QuoteString(file_.csv_format.escape.empty() ? "\"" : file_.csv_format.escape),
-      file_.csv_format.quoted_empty == "null", null_text.empty() ? "" : ", " + QuoteString(null_text),
-      skipped_record_count, JoinSql(fields), extra_options);
-}
-
-// Enough for a title and a header with line breaks.
-std::vector<std::string> CsvReader::ReadFirstLines() const {
-  std::vector<std::string> lines;
-  const std::string sql = fmt::format("FROM {} LIMIT {}", FormatLines(), 4 * kMaxTitleLineCount);
-  for (const SqlRow& row : database_.GetConnection().QueryRows(sql).rows) lines.push_back(GetText(row[0]));
-  return lines;
-}
-
-// Takes the first separator that gives the first record that many fields.
-void CsvReader::AssumeSchemaOrder() {
-  for (const ColumnDefinition& column : table_.columns) {
-    if (!file_.partition_values.contains(ConvertToLowerCase(column.name)))
-      field_names_.push_back(NormalizeName(column.name));
-  }
-  const std::vector<std::string> lines = ReadFirstLines();
-  const std::vector<std::string> separators = ListSeparators(file_.csv_format);
-  const auto separator = std::ranges::find_if(separators, [&](const std::string& candidate) {
-    return !lines.empty() && SplitHeader(JoinQuotedLines(lines, 0), candidate).size() == field_names_.size();
-  });
-  separator_ = separator == separators.end() ? separators.front() : *separator;
-}
-
-// Takes the first line and separator that name the most columns, so that an error can list the missing one.
-void CsvReader::FindHeader() {
-  const std::vector<std::string> lines = ReadFirstLines();
-  std::pair<size_t, size_t> best_counts;  // of the table's columns, and of all fields
-  for (size_t index = 0;
-       index < std::min(lines.size(), kMaxTitleLineCount + 1) && best_counts.first < table_.columns.size();
-       ++index) {
-    const std::string record = JoinQuotedLines(lines, index);
-    for (const std::string& separator : ListSeparators(file_.csv_format)) {
-      std::vector<std::string> names = SplitHeader(record, separator);
-      const size_t match_count = std::ranges::count_if(table_.columns, [&](const ColumnDefinition& column) {
-        return std::ranges::count(names, NormalizeName(column.name)) > 0;
-      });
-      if (match_count == 0 || std::pair(match_count, names.size()) <= best_counts) continue;
-      best_counts = {match_count, names.size()};
-      separator_ = separator;
-      header_line_ = record;
-      skipped_line_count_ = index + 1 + std::ranges::count(record, '\n');
-      field_names_ = std::move(names);
-      header_line_index_ = index;
-    }
-  }
-  if (best_counts.first > 0) return;
-  throw UserError(
-      fmt::format("{}: none of the first {} lines is a header that names a column of {}, such as {}; add a "
-                  "header, or state --no-header, --separator or --encoding",
-                  file_.path, kMaxTitleLineCount + 1, table_.name, table_.columns.at(0).name));
-}
-
-void CsvReader::MatchColumns() {
-  for (size_t index = 0; index < table_.columns.size(); ++index) {
-    const std::string& name = table_.columns[index].name;
-    const auto count = std::ranges::count(field_names_, NormalizeName(name));
-    if (count == 0 && file_.partition_values.contains(ConvertToLowerCase(name)) && !field_names_.empty())
-      continue;
-    if (count != 1) {
-      throw UserError(fmt::format("{}: line {}: column {} is {}; the file has the columns {:.1000}",
-                                  file_.path, header_line_index_ + 1, name,
-                                  count == 0 ? "missing" : "repeated", JoinSql(field_names_)));
-    }
-    column_fields_[index] = std::ranges::find(field_names_, NormalizeName(name)) - field_names_.begin();
-  }
-}
-
-// Checks against DuckDB's own parser where the header is, since skipping one record too many would lose a
-// row.
-void CsvReader::CountTitleRecords() {
-  for (size_t index = header_line_index_ + 1; index-- > 0;) {
-    const RowSet records = database_.GetConnection().QueryRows(
-        fmt::format("FROM {} LIMIT 1", FormatRecords(index, ", ignore_errors = true")));
-    if (records.rows.empty() || !std::ranges::all_of(std::views::values(column_fields_), [&](size_t field) {
-          return NormalizeName(GetText(records.rows[0][field])) == field_names_[field];
+// Turns the records below the header into the rows of the temporary file.
+class RowWriter {
+ public:
+  RowWriter(const TableDefinition& table, const SourceFile& file, const CsvLayout& layout,
+            const std::filesystem::path& path)
+      : table_(table),
+        file_(file),
+        format_(file.csv_format),
+        layout_(layout),
+        checker_(table, file, layout),
+        writer_(path, ListRowColumns(layout)),
+        is_ignored_(layout.field_names.size(), true),
+        skips_empty_rows_(SkipsEmptyRows(table, format_)),
+        can_be_blank_(std::ranges::all_of(table.columns, [](const ColumnDefinition& column) {
+          return column.is_nullable || column.type.kind == TypeKind::kVarchar;
         })) {
-      continue;
+    for (const auto& [column, field] : layout.column_fields) is_ignored_[field] = false;
+    StartRowGroup();
+  }
+
+  void WriteRecord(const CsvRecord& record) {
+    // In a file of one field, a blank line is an empty row.
+    if (layout_.field_names.size() > 1 && record.IsBlank()) return;
+    const bool is_empty =
+        std::ranges::all_of(record.fields, [&](const CsvField& field) { return IsEmpty(field); });
+    if (is_empty && skips_empty_rows_) return;
+    if (is_empty && format_.empty_rows.empty()) {
+      throw UserError(fmt::format(
+          "{}: line {}: the empty row is ambiguous, because every column of {} may be NULL; state "
+          "--empty-rows skip or --empty-rows keep",
+          file_.path, record.line_number, table_.name));
     }
-    skipped_record_count_ = index + 1;
-    return;
+    checker_.CheckRecord(record);
+    other_labels_.clear();
+    auto vector = vectors_.begin();
+    for (const auto& [column, field] : layout_.column_fields) {
+      const SqlType& type = table_.columns[column].type;
+      const std::optional<std::string_view> text = GetText(record.fields[field], type);
+      AppendText(*vector++, text);
+      if (text && IsNumberType(type) && StartsWithLetter(*text)) AppendLabel(*text);
+    }
+    for (size_t field = 0; field < is_ignored_.size(); ++field) {
+      if (is_ignored_[field]) AppendLabel(record.fields[field].text);
+    }
+    AppendText(*vector++,
+               other_labels_.empty() ? std::nullopt : std::optional<std::string_view>(other_labels_));
+    vector->values.push_back(static_cast<int64_t>(record.line_number));
+    vector->validity.push_back(1);
+    ++row_count_;
+    if (vector->values.size() == kMaxRowGroupRows || byte_count_ > kMaxRowGroupBytes) WriteRowGroup();
   }
-  throw UserError(fmt::format("{}: line {}: the header, or the title above it, has a misplaced quote",
-                              file_.path, header_line_index_ + 1));
+
+  // Returns the number of rows.
+  uint64_t FinishFile() {
+    checker_.CheckSurplusFields();
+    WriteRowGroup();
+    writer_.WriteFooter();
+    return row_count_;
+  }
+
+ private:
+  // Some exporters quote or pad the fields of an empty row. Such a row is data only if it can be valid.
+  bool IsEmpty(const CsvField& field) const {
+    if (skips_empty_rows_ && !can_be_blank_) return TrimSpaces(field.text).empty();
+    return field.text.empty() && (!field.is_quoted || format_.quoted_empty == "null");
+  }
+
+  // std::nullopt for NULL.
+  std::optional<std::string_view> GetText(const CsvField& field, const SqlType& type) const {
+    const bool is_string =
+        type.kind == TypeKind::kVarchar || (type.kind == TypeKind::kOther && type.name == "BLOB");
+    if (field.text.empty()) {
+      const bool is_value = field.is_quoted && format_.quoted_empty != "null" && is_string;
+      return is_value ? std::optional(field.text) : std::nullopt;
+    }
+    const std::string_view text = is_string && !format_.trims_spaces ? field.text : TrimSpaces(field.text);
+    const bool is_null_text = text == format_.null_text || field.text == format_.null_text;
+    if (text.empty() || (is_null_text && (!field.is_quoted || IsQuotedNullText(type)))) return std::nullopt;
+    return text;
+  }
+
+  // An exporter that quotes NULL also quotes its text, which is unambiguous if it is no value of `type`.
+  bool IsQuotedNullText(const SqlType& type) const {
+    const std::string text = ConvertToLowerCase(format_.null_text);
+    const bool may_be_double = text.ends_with("nan") || text.ends_with("inf") || text.ends_with("infinity");
+    return format_.quoted_empty == "null" && text.find_first_of("0123456789") == std::string::npos &&
+           (IsIntegerOrDecimal(type) || IsTemporal(type) || (type == kDoubleType && !may_be_double));
+  }
+
+  void AppendLabel(std::string_view text) {
+    if (!text.empty() && text != format_.null_text) other_labels_.append(text).push_back('\n');
+  }
+
+  void AppendText(ColumnVector& vector, std::optional<std::string_view> text) {
+    vector.AppendString(text);
+    byte_count_ += sizeof(int64_t) + text.value_or("").size();
+  }
+
+  void StartRowGroup() {
+    vectors_.assign(layout_.column_fields.size() + 1, ColumnVector(kVarcharType));
+    vectors_.emplace_back(kBigintType);
+    byte_count_ = 0;
+  }
+
+  void WriteRowGroup() {
+    const std::vector<uint32_t> rows = ListRowIndexes(vectors_.back().values.size());
+    for (const ColumnVector& vector : vectors_) writer_.AppendColumn(vector, rows);
+    StartRowGroup();
+  }
+
+  const TableDefinition& table_;
+  const SourceFile& file_;
+  const CsvFormat& format_;
+  const CsvLayout& layout_;
+  CsvRecordChecker checker_;
+  ParquetWriter writer_;
+  std::vector<bool> is_ignored_;  // by field
+  const bool skips_empty_rows_;
+  const bool can_be_blank_;
+  std::vector<ColumnVector> vectors_;  // parallel to ListRowColumns
+  std::string other_labels_;
+  size_t byte_count_ = 0;  // of `vectors_`
+  uint64_t row_count_ = 0;
+};
+
+}  // namespace
+
+CsvReader::CsvReader(TaskDatabase& database, const TableDefinition& table, const SourceFile& file)
+    : database_(database), table_(table), file_(file), rows_path_(database.MakeTemporaryPath()) {
+  WriteRows();
+  const RowSet count =
+      database.GetConnection().QueryRows("SELECT count(line_number) FROM " + FormatReaderCall());
+  if (count.rows[0][0] != SqlValue(BigInt(row_count_)))
+    throw EnvironmentError("the temporary copy of a CSV file lacks some of its rows");
 }
 
-std::string CsvReader::FormatRowFilter() const {
-  if (!SkipsEmptyRows(table_, file_.csv_format)) return "TRUE";
-  // Some exporters quote the fields of an empty row. Such a row is data only if it can be valid.
-  const bool can_be_blank = std::ranges::all_of(table_.columns, [](const ColumnDefinition& column) {
-    return column.is_nullable || column.type.kind == TypeKind::kVarchar;
+void CsvReader::WriteRows() {
+  std::optional<CsvParser> parser;
+  std::optional<RowWriter> writer;
+  uint64_t first_line_number = 1;
+  std::string buffer;
+  // Leaves the records that may continue beyond the buffer.
+  const auto parse_buffer = [&](bool is_file_end) {
+    ThrowIfStopped(database_.GetStopToken());
+    const size_t kept_byte_count = is_file_end ? 0 : kMaxRecordBytes;
+    std::string_view text = buffer;
+    if (!parser && !file_.csv_format.has_no_header) {
+      while (text.size() > kept_byte_count && SkipLineBreak(text)) ++first_line_number;
+    }
+    if (!parser && (is_file_end || text.size() >= kLayoutTextBytes)) {
+      layout_ = FindCsvLayout(database_, table_, file_, text, first_line_number);
+      parser.emplace(MakeCsvParser(file_, layout_.separator, layout_.first_data_line_number));
+      writer.emplace(table_, file_, layout_, rows_path_);
+    }
+    if (parser && writer) {
+      while (text.size() > kept_byte_count && text != kByteOrderMark)
+        writer->WriteRecord(parser->ParseRecord(text));
+      if (is_file_end) row_count_ = writer->FinishFile();
+      ambiguous_backslash_line_ = parser->GetAmbiguousBackslashLine();
+    }
+    buffer.erase(0, buffer.size() - text.size());
+  };
+  ReadCsvText(file_, [&](std::string_view text) {
+    if (buffer.append(text).size() >= kLayoutTextBytes) parse_buffer(false);
   });
-  std::vector<std::string> fields(field_names_.size());
-  for (size_t field = 0; field < fields.size(); ++field) {
-    fields[field] =
-        can_be_blank ? GetFieldName(field) : fmt::format("nullif(trim({}), '')", GetFieldName(field));
-  }
-  return fmt::format("coalesce({}) IS NOT NULL", JoinSql(fields));
+  parse_buffer(true);
 }
 
-std::string CsvReader::FormatRowDescription() const {
-  std::vector<std::string> fields(field_names_.size());
-  for (size_t field = 0; field < fields.size(); ++field) fields[field] = GetFieldName(field);
-  std::vector<std::string> labels = fields;
-  // In a file of one column, its name can be a value.
-  std::string is_header = column_fields_.size() > 1 ? "TRUE" : "FALSE";
-  for (const auto& [column, field] : column_fields_) {
-    if (IsNumberType(table_.columns[column].type)) std::erase(labels, fields[field]);
-    is_header += fmt::format(" AND replace(lower(trim({})), ' ', '_') = lower({})", fields[field],
-                             QuoteString(field_names_[field]));
-  }
-  const size_t first_field = column_fields_.begin()->second;
-  const std::string label_list = labels.empty() ? "'-'" : JoinSql(labels);
-  return fmt::format(
-      "coalesce({0}) IS NULL AS is_empty, if(strlen(trim({1})) = {2}, {3}, FALSE) AS is_header, "
-      "concat_ws(chr(10), {4}) AS labels, coalesce({4}) IS NULL AS has_only_numbers",
-      JoinSql(fields), fields[first_field], field_names_[first_field].size(), is_header, label_list);
+std::string CsvReader::FormatReaderCall() const {
+  return fmt::format("read_parquet({}, hive_partitioning = false)", QuoteInputPath(rows_path_));
 }
 
 std::string CsvReader::FormatTextRows() const {
   std::vector<std::string> items;
+  std::vector<std::string> labels = {"other_labels"};
   for (size_t column = 0; column < table_.columns.size(); ++column) {
-    std::string value = column_fields_.contains(column)
-                            ? GetFieldName(column_fields_.at(column))
-                            : FormatPartitionValue(
-                                  file_.partition_values.at(ConvertToLowerCase(table_.columns[column].name)));
-    if (table_.columns[column].type.kind != TypeKind::kVarchar) {
-      value = fmt::format("nullif(trim({}), '')", value);
-    } else if (file_.csv_format.trims_spaces) {
-      value = fmt::format("if({0} = '', '', nullif(trim({0}), ''))", value);
+    const ColumnDefinition& definition = table_.columns[column];
+    const std::string name = GetPositionalName(column);
+    if (layout_.column_fields.contains(column)) {
+      items.push_back(name);
+      if (!IsNumberType(definition.type)) labels.push_back(name);
+      continue;
     }
-    items.push_back(value + " AS " + GetPositionalName(column));
+    const std::string value =
+        FormatPartitionValue(file_.partition_values.at(ConvertToLowerCase(definition.name)));
+    items.push_back(definition.type.kind == TypeKind::kVarchar
+                        ? fmt::format("{} AS {}", value, name)
+                        : fmt::format("nullif(trim({}), '') AS {}", value, name));
   }
-  return fmt::format("(SELECT {}, {} FROM {} WHERE {}{})", JoinSql(items), FormatRowDescription(),
-                     FormatRecords(skipped_record_count_), FormatRowFilter(),
-                     file_.has_total_row ? fmt::format(" LIMIT {}", file_.row_count) : "");
+  return fmt::format("(SELECT {}, nullif(concat_ws(chr(10), {}), '') AS labels FROM {}{})", JoinSql(items),
+                     JoinSql(labels), FormatReaderCall(),
+                     file_.has_total_row ? fmt::format(" LIMIT {}", row_count_ - 1) : "");
 }
 
-// DuckDB's reader drops blank lines and joins the lines of a quoted value, so this counts non-blank lines.
 uint64_t CsvReader::FindLineNumber(uint64_t row_number) const {
-  const std::string record_text =
-      field_names_.size() == 1 ? R"('"' || field_0 || '"')" : R"('"' || concat_ws(',', *COLUMNS(*)) || '"')";
-  const RowSet result = database_.GetConnection().QueryRows(fmt::format(
-      R"(WITH records AS (SELECT *, coalesce(len(regexp_extract_all({}, '[^\r\n]+')), 0) AS line_count FROM {}),
-         starts AS (SELECT *, sum(line_count) OVER (ROWS UNBOUNDED PRECEDING) - line_count AS start FROM records),
-         lines AS (SELECT line, row_number() OVER () AS number FROM {}),
-         data_lines AS (SELECT number, row_number() OVER () - 1 AS start FROM lines
-                        WHERE line IS NOT NULL AND number > {})
-         SELECT number FROM data_lines WHERE start = (SELECT start FROM starts WHERE {} LIMIT 1 OFFSET {}))",
-      record_text, FormatRecords(skipped_record_count_), FormatLines(), skipped_line_count_,
-      FormatRowFilter(), row_number - 1));
-  // A file of one column can end in blank lines that are rows.
-  if (result.rows.empty()) return skipped_line_count_ + row_number;
-  return std::get<BigInt>(result.rows[0][0]).get_ui();
+  const RowSet line = database_.GetConnection().QueryRows(
+      fmt::format("SELECT line_number FROM {} LIMIT 1 OFFSET {}", FormatReaderCall(), row_number - 1));
+  return std::get<BigInt>(line.rows.at(0)[0]).get_ui();
 }
 
 }  // namespace tercet

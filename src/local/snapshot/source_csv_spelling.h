@@ -29,6 +29,9 @@ std::string FormatPlainCheck(const std::string& text, const SqlType& type, const
 // SQL that is TRUE if the non-NULL `canonical_text` converts to `type` without loss.
 std::string FormatExactnessCheck(const std::string& canonical_text, const SqlType& type);
 
+// SQL for the value of `canonical_text`, which must pass FormatExactnessCheck, as `type`.
+std::string FormatTextCast(const std::string& canonical_text, const SqlType& type);
+
 // For an error message: what a value of `type` must look like, and the option that accepts other spellings.
 std::string DescribeExpectedSpelling(const SqlType& type, const CsvFormat& format);
 

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <ranges>
+
 #include "common/error.h"
 #include "local/snapshot/source_csv_spelling.h"
 #include "local/snapshot/table_columns.h"
@@ -11,76 +14,175 @@ namespace {
 
 // Each matches one line of CsvReader's column `labels`.
 constexpr std::string_view kCertainLabel =
-    R"((?im)^[ *]*((grand|sub)[ -]?totals?|total g[eé]n[eé]ral|sous-total|totale (generale|complessivo)|(gesamt|zwischen|end)(summe|ergebnis)|(eind|sub)totaal)[ :*]*$)";
+    R"((?im)^[\pZ*]*((grand|sub)[\pZ-]?totals?|total\pZg[eé]n[eé]ral|sous-total|totale\pZ(generale|complessivo)|(gesamt|zwischen|end)(summe|ergebnis)|(eind|sub)totaal)[\pZ:*]*$)";
+constexpr std::string_view kLikelyLabel =
+    R"((?im)^[\pZ*]*(total[se]?|totaal|sum|sum+[ae]|somme|(ins)?gesamt)[\pZ:*.]*$)";
 constexpr std::string_view kPossibleLabel =
-    R"((?im)(^|[ *-])(sub|eind|gesamt|zwischen|end)?(total[se]?|totaal|sum|sum+[ae]|somme|(ins)?gesamt|ergebnis|all)($|[ :*]))";
+    R"((?im)(^|[\pZ*-])(sub|eind|gesamt|zwischen|end)?(total[se]?|totaal|sum|sum+[ae]|somme|(ins)?gesamt|ergebnis|all)($|[\pZ:*.]))";
 // With fewer, the last of some numbers is too often their sum by chance.
 constexpr uint64_t kMinRowsOfUnlabeledTotal = 4;
+// Of the sum of the magnitudes.
+constexpr double kMaxRelativeDeviation = 0.05;
 
 std::string FormatMatch(std::string_view pattern) {
-  return fmt::format("regexp_matches(labels, {})", QuoteString(pattern));
+  return fmt::format("coalesce(regexp_matches(labels, {}), FALSE)", QuoteString(pattern));
 }
 
-// Returns the number of the last total among the first `row_count` rows, or zero.
-uint64_t FindTotalRow(TaskDatabase& database, const TableDefinition& table, const CsvFormat& format,
-                      const std::string& rows, uint64_t row_count) {
-  std::vector<std::string> numbers;
-  std::string has_sum = "FALSE";
-  for (size_t column = 0; column < table.columns.size(); ++column) {
-    if (!IsNumberType(table.columns[column].type)) continue;
-    for (const Spelling& spelling : ListSpellings(GetPositionalName(column), kDoubleType, format)) {
-      const std::string name = fmt::format("number_{}", numbers.size());
-      numbers.push_back(fmt::format(", TRY_CAST({} AS DOUBLE) AS {}", spelling.canonical_text, name));
-      const std::string data_sum = fmt::format("sum({}) FILTER (NOT is_candidate)", name);
-      const std::string last_value = fmt::format("arg_max_null({}, position) FILTER (is_candidate)", name);
-      // One total, subtotals, or both.
-      for (const auto& [total, sum] :
-           {std::pair("2 * " + last_value, fmt::format("sum({})", name)),
-            std::pair(fmt::format("sum({}) FILTER (is_candidate)", name), data_sum),
-            std::pair(last_value, data_sum)}) {
-        has_sum += fmt::format(" OR abs({0} - {1}) < 1e-9 * abs({1})", total, sum);
-      }
+bool IsSet(const SqlValue& flag) { return flag == SqlValue(BigInt(1)); }
+
+struct TotalRow {
+  uint64_t number = 0;      // zero if there is none
+  bool is_certain = false;  // it is the last row, and is unlikely to be data
+};
+
+// Examines the first `row_count` rows.
+class TotalFinder {
+ public:
+  TotalFinder(TaskDatabase& database, const TableDefinition& table, const CsvFormat& format,
+              const CsvReader& reader, uint64_t row_count)
+      : database_(database),
+        table_(table),
+        format_(format),
+        layout_(reader.GetLayout()),
+        row_count_(row_count),
+        rows_(fmt::format("(SELECT *, row_number() OVER () AS position FROM (FROM {} LIMIT {}))",
+                          reader.FormatTextRows(), row_count)) {}
+
+  TotalRow FindTotalRow() {
+    if (row_count_ == 0) return {};
+    DescribeLastRow();
+    const bool is_unlabeled_candidate = !has_label_ && row_count_ >= kMinRowsOfUnlabeledTotal;
+    if (!is_unlabeled_candidate &&
+        QueryRows(fmt::format("SELECT 1 FROM {} WHERE {} LIMIT 1", rows_, FormatMatch(kPossibleLabel)))
+            .empty())
+      return {};
+    for (const size_t column : std::views::keys(layout_.column_fields)) {
+      if (IsNumberType(table_.columns[column].type)) AddSumChecks(column);
     }
+    const SqlRow result = QueryRows(fmt::format(
+        "SELECT coalesce(if({}, max(position) FILTER (is_candidate), max(position) FILTER ({})), 0), {} FROM "
+        "(SELECT *, {} OR ({} AND position = {}) AS is_candidate{} FROM {})",
+        has_sum_, FormatMatch(kCertainLabel), has_only_sums_, FormatMatch(kPossibleLabel),
+        is_unlabeled_candidate, row_count_, numbers_, rows_))[0];
+    const uint64_t number = std::get<BigInt>(result[0]).get_ui();
+    const bool has_only_sums = IsSet(result[1]) && !numbers_.empty();
+    if (has_likely_label_ && row_count_ > 1 && (has_gap_ || has_only_sums)) return {row_count_, true};
+    if (number == row_count_) {
+      return {number, has_certain_label_ || has_likely_label_ ||
+                          (has_name_ ? has_gap_ && has_only_sums : has_gap_ || has_only_sums)};
+    }
+    // The user expects a total, so its label alone raises the doubt.
+    return {number == 0 && has_likely_label_ && format_.total_row == "skip" ? row_count_ : number};
   }
-  const RowSet result = database.GetConnection().QueryRows(
-      fmt::format("SELECT coalesce(if({0}, max(position) FILTER (is_candidate), max(position) FILTER ({1})), "
-                  "0) FROM (SELECT *, "
-                  "{2} OR (has_only_numbers AND position = {3} AND position >= {4}) AS is_candidate{5} FROM "
-                  "{6} WHERE position <= {3})",
-                  has_sum, FormatMatch(kCertainLabel), FormatMatch(kPossibleLabel), row_count,
-                  kMinRowsOfUnlabeledTotal, JoinSql(numbers, ""), rows));
-  return std::get<BigInt>(result.rows[0][0]).get_ui();
-}
+
+ private:
+  std::vector<SqlRow> QueryRows(const std::string& sql) const {
+    return database_.GetConnection().QueryRows(sql).rows;
+  }
+
+  void DescribeLastRow() {
+    // Words of the schema may complete a label, as in "Total Amount".
+    std::string words = fmt::format(R"((?i)\b(\Q{}\E)", NormalizeWords(table_.name));
+    std::string has_gap = "FALSE";
+    for (const size_t column : std::views::keys(layout_.column_fields)) {
+      words += fmt::format(R"(|\Q{}\E)", NormalizeWords(table_.columns[column].name));
+      has_gap += fmt::format(" OR count({0}) = {1} AND max(position) FILTER ({0} IS NULL) = {2}",
+                             GetPositionalName(column), row_count_ - 1, row_count_);
+    }
+    const SqlRow row = QueryRows(fmt::format(
+        R"(SELECT labels IS NOT NULL, {}, {}, labels = 'ALL' OR regexp_matches(regexp_replace(regexp_replace()"
+        R"(labels, {}, ' '), {}, ' ', 'g'), '\p{{Lu}}|\S\s*\n\s*\S'), has_gap FROM (SELECT any_value(labels) FILTER )"
+        R"((position = {}) AS labels, {} AS has_gap FROM {}))",
+        FormatMatch(kCertainLabel), FormatMatch(kLikelyLabel), QuoteString(kPossibleLabel),
+        QuoteString(words + R"()s?\b)"), row_count_, has_gap, rows_))[0];
+    has_label_ = IsSet(row[0]);
+    has_certain_label_ = IsSet(row[1]);
+    has_likely_label_ = IsSet(row[2]);
+    has_name_ = IsSet(row[3]);
+    has_gap_ = IsSet(row[4]);
+  }
+
+  static std::string NormalizeWords(std::string name) {
+    std::ranges::replace_if(name, [](char character) { return character == '_' || character == '\\'; }, ' ');
+    return name;
+  }
+
+  // A report rounds each row and the total separately. The errors of n rows add up to about the root of n.
+  void AddSumChecks(size_t column) {
+    std::string is_last_sum =
+        fmt::format("count({}) FILTER (position = {}) = 0", GetPositionalName(column), row_count_);
+    for (const Spelling& spelling : ListSpellings(GetPositionalName(column), kDoubleType, format_)) {
+      const std::string name = fmt::format("number_{}", number_count_++);
+      numbers_ += fmt::format(", {0} AS {1}_text, TRY_CAST({1}_text AS DOUBLE) AS {1}",
+                              spelling.canonical_text, name);
+      const std::string magnitude = fmt::format("sum(abs({}))", name);
+      const std::string digits = fmt::format(
+          R"(max(strlen(regexp_extract({}_text, '\.(\d*[1-9])', 1))) FILTER (NOT is_candidate))", name);
+      const std::string rounding = fmt::format("least(1.5 * sqrt(count({})) * pow(0.1, {}), {} * {})", name,
+                                               digits, kMaxRelativeDeviation, magnitude);
+      const auto format_equality = [&](const std::string& total, const std::string& sum,
+                                       const std::string& tolerance) {
+        return fmt::format("coalesce(isfinite({0}) AND abs({1} - {2}) <= 1e-9 * {0} + {3}, FALSE)", magnitude,
+                           total, sum, tolerance);
+      };
+      const std::string tolerance =
+          fmt::format("if({} OR bool_or({}), {}, 0)", has_gap_, FormatMatch(kPossibleLabel), rounding);
+      const std::string last_tolerance =
+          has_likely_label_ ? fmt::format("{} * {} / 2", kMaxRelativeDeviation, magnitude) : tolerance;
+      const std::string last_value = fmt::format("arg_max_null({}, position) FILTER (is_candidate)", name);
+      const std::string data_sum = fmt::format("sum({}) FILTER (NOT is_candidate)", name);
+      // One total, a total of subtotals and rows, or only subtotals. Any groups of a ledger may add up to
+      // zero.
+      const std::string is_total =
+          format_equality("2 * " + last_value, fmt::format("sum({})", name), last_tolerance) + " OR " +
+          format_equality(last_value, data_sum, last_tolerance);
+      const std::string has_subtotals =
+          fmt::format("{} AND abs({}) > {}",
+                      format_equality(fmt::format("sum({}) FILTER (is_candidate)", name), data_sum,
+                                      fmt::format("if({} > 0, {}, 0)", digits, tolerance)),
+                      data_sum, rounding);
+      has_sum_ += fmt::format(" OR {} > 0 AND ({} OR {})", magnitude, is_total, has_subtotals);
+      is_last_sum += " OR " + is_total;
+    }
+    has_only_sums_ += " AND (" + is_last_sum + ")";
+  }
+
+  TaskDatabase& database_;
+  const TableDefinition& table_;
+  const CsvFormat& format_;
+  const CsvLayout& layout_;
+  const uint64_t row_count_;
+  const std::string rows_;
+  // Of the last row.
+  bool has_label_ = false;
+  bool has_certain_label_ = false;
+  bool has_likely_label_ = false;
+  bool has_name_ = false;  // such as "Total Energies" or the currency ALL, or a second label
+  bool has_gap_ = false;   // it is the only row with NULL in some column
+  // SQL.
+  size_t number_count_ = 0;
+  std::string numbers_;                 // select items
+  std::string has_sum_ = "FALSE";       // some number of the candidates is a sum
+  std::string has_only_sums_ = "TRUE";  // each number of the last row is one
+};
 
 }  // namespace
 
 void CountCsvRows(TaskDatabase& database, const TableDefinition& table, const CsvReader& reader,
                   SourceFile& file) {
-  const std::string rows =
-      fmt::format("(SELECT *, row_number() OVER () AS position FROM {})", reader.FormatTextRows());
-  const SqlRow counts =
-      database.GetConnection()
-          .QueryRows(fmt::format("SELECT count(*), min(position) FILTER (is_header), bool_or({}) OR "
-                                 "max(position) FILTER (has_only_numbers) = count(*) FROM {}",
-                                 FormatMatch(kPossibleLabel), rows))
-          .rows[0];
-  file.row_count = std::get<BigInt>(counts[0]).get_ui();
-  if (!IsNull(counts[1])) {
-    throw UserError(fmt::format("{}: line {} repeats the column names; remove it{}", file.path,
-                                reader.FindLineNumber(std::get<BigInt>(counts[1]).get_ui()),
-                                file.csv_format.has_no_header ? ", or omit --no-header" : ""));
-  }
-  if (counts[2] != SqlValue(BigInt(1)) || file.csv_format.total_row == "keep") return;
-  uint64_t total_row = FindTotalRow(database, table, file.csv_format, rows, file.row_count);
-  if (total_row == file.row_count && file.csv_format.total_row == "skip") {
+  file.row_count = reader.GetRowCount();
+  if (file.csv_format.total_row == "keep") return;
+  TotalRow total = TotalFinder(database, table, file.csv_format, reader, file.row_count).FindTotalRow();
+  if (total.is_certain && file.csv_format.total_row == "skip") {
     file.has_total_row = true;
-    total_row = FindTotalRow(database, table, file.csv_format, rows, --file.row_count);
+    CsvFormat format = file.csv_format;
+    format.total_row.clear();
+    total = {TotalFinder(database, table, format, reader, --file.row_count).FindTotalRow().number};
   }
-  if (total_row == 0) return;
+  if (total.number == 0) return;
   throw UserError(fmt::format(
       "{}: line {} looks like a total of other rows; {}, or state --total-row keep if it is data", file.path,
-      reader.FindLineNumber(total_row),
-      total_row == file.row_count && !file.has_total_row ? "state --total-row skip" : "remove it"));
+      reader.FindLineNumber(total.number), total.is_certain ? "state --total-row skip" : "remove it"));
 }
 
 }  // namespace tercet

@@ -1,4 +1,4 @@
-// Finds the rows of a CSV file that are not data: totals, which would double a sum, and repeated headers.
+// Finds the rows of a CSV file that are totals, which would double a sum.
 #pragma once
 
 #include "local/snapshot/source_csv_reader.h"
@@ -6,7 +6,7 @@
 namespace tercet {
 
 // Sets `row_count` and `has_total_row` of `file`, which `reader` reads. Throws UserError naming the line of a
-// repeated header, or of a total that CsvFormat::total_row does not settle.
+// total that CsvFormat::total_row does not settle.
 //
 // A row is a total if it has a label such as "Grand Total". With a label such as "Total" or "Sum", or as the
 // last row and with nothing but numbers, it is one if one of its numbers is the sum of the other rows'.

@@ -8,7 +8,6 @@
 #include "local/exchange.h"
 #include "local/snapshot/source_csv_reader.h"
 #include "local/snapshot/source_csv_spelling.h"
-#include "local/snapshot/source_csv_text.h"
 #include "local/snapshot/source_csv_totals.h"
 #include "local/snapshot/source_integrity.h"
 #include "local/snapshot/source_parquet_checksums.h"
@@ -75,29 +74,31 @@ std::string InspectParquetFile(TaskDatabase& database, const TableDefinition& ta
   return reader.FormatRows();
 }
 
-std::string InspectCsvFile(TaskDatabase& database, const TableDefinition& table, SourceFile& file) {
-  const CsvTextProperties properties = ScanCsvText(file);
-  // In a file of one column, such a line is a value.
-  file.skips_lines_of_spaces = properties.has_line_of_spaces &&
-                               table.columns.size() > file.partition_values.size() + 1 &&
-                               file.csv_format.separator != " ";
-  file.needs_normalization = properties.needs_normalization || file.skips_lines_of_spaces;
-  file.needs_sequential_reader = properties.needs_sequential_reader;
-  const bool may_have_escapes = properties.has_backslash_quote && file.csv_format.escape.empty();
-  if (!properties.unterminated_line) {
+// Backslashes are escapes only if the file is not valid with doubled quotes.
+CsvReader ReadWithInferredEscape(TaskDatabase& database, const TableDefinition& table, SourceFile& file) {
+  try {
+    return {database, table, file};
+  } catch (const CsvSyntaxError& error) {
+    if (!file.csv_format.escape.empty()) throw;
+    file.csv_format.escape = "\\";
     try {
-      const CsvReader reader(database, table, file);
-      CountCsvRows(database, table, reader, file);
-      return reader.FormatTextRows();
-    } catch (const DuckDbError& error) {
-      if (error.GetKind() != DuckDbErrorKind::kData || !may_have_escapes) throw;
+      CsvReader reader(database, table, file);
+      if (reader.GetAmbiguousBackslashLine() == 0) return reader;
+      throw UserError(fmt::format(
+          R"({}: line {} has a backslash that escapes nothing, so \\ in other values is ambiguous; state )"
+          R"(--escape '\' if \\ means one backslash)",
+          file.path, reader.GetAmbiguousBackslashLine()));
+    } catch (const CsvSyntaxError& backslash_error) {
+      if (backslash_error.GetLineNumber() > error.GetLineNumber()) throw;
     }
-  } else if (!may_have_escapes) {
-    throw UserError(fmt::format("{}: line {} has a quote that is not closed, or is longer than 2 MB",
-                                file.path, *properties.unterminated_line));
+    throw;
   }
-  file.csv_format.escape = "\\";  // the file is not valid with doubled quotes, so this is its only reading
-  return InspectCsvFile(database, table, file);
+}
+
+std::string InspectCsvFile(TaskDatabase& database, const TableDefinition& table, SourceFile& file) {
+  const CsvReader reader = ReadWithInferredEscape(database, table, file);
+  CountCsvRows(database, table, reader, file);
+  return reader.FormatTextRows();
 }
 
 }  // namespace

@@ -27,10 +27,7 @@ struct SourceFile {
   // From directories named NAME=VALUE, for the table's columns. By lower-case name, and still
   // percent-encoded.
   std::map<std::string, std::string> partition_values;
-  bool needs_normalization = false;      // as in CsvTextProperties
-  bool needs_sequential_reader = false;  // likewise
-  bool skips_lines_of_spaces = false;    // in its normalization
-  bool has_total_row = false;            // after the `row_count` rows
+  bool has_total_row = false;  // after the `row_count` rows
   // By column of a unique key, if it is NOT NULL and its values are integers within int64_t.
   std::map<size_t, IntegerRange> unique_ranges;
   std::string worker;  // one task may read several files with the same worker

@@ -6,7 +6,11 @@
 #include <fmt/format.h>
 #include <zlib.h>
 #include <zstd.h>
+#include <zstd_errors.h>
 
+#include <algorithm>
+#include <array>
+#include <cerrno>
 #include <fstream>
 #include <memory>
 #include <vector>
@@ -27,10 +31,11 @@ constexpr size_t kBufferBytes = size_t{256} << 10;
 
 void ReadChunks(const std::filesystem::path& path, const ByteConsumer& consume_bytes) {
   std::ifstream file(path, std::ios::binary);
+  if (!file.is_open()) FailSourceRead(path, {errno, std::generic_category()});
   std::vector<char> buffer(kBufferBytes);
   while (!file.eof()) {
     if (!file.read(buffer.data(), kBufferBytes) && !file.eof())
-      throw UserError("cannot read " + path.string());
+      FailSourceRead(path, {errno, std::generic_category()});
     consume_bytes(std::string_view(buffer.data(), file.gcount()));
   }
 }
@@ -58,6 +63,7 @@ void ReadGzipFile(const std::filesystem::path& path, const ByteConsumer& consume
     stream.next_out = output.data();
     stream.avail_out = output.size();
     const int result = inflate(&stream, Z_NO_FLUSH);
+    if (result == Z_MEM_ERROR) throw EnvironmentError("zlib is out of memory");
     if (result != Z_OK && result != Z_STREAM_END)
       FailVerification(path, stream.msg != nullptr ? stream.msg : zError(result));
     input.remove_prefix(input.size() - stream.avail_in);
@@ -75,6 +81,8 @@ void ReadZstdFile(const std::filesystem::path& path, const ByteConsumer& consume
     ZSTD_inBuffer source{input.data(), input.size(), 0};
     ZSTD_outBuffer target{output.data(), output.size(), 0};
     const size_t result = ZSTD_decompressStream(context.get(), &target, &source);
+    if (ZSTD_getErrorCode(result) == ZSTD_error_memory_allocation)
+      throw EnvironmentError("zstd is out of memory");
     if (ZSTD_isError(result) != 0) FailVerification(path, ZSTD_getErrorName(result));
     input.remove_prefix(source.pos);
     consume_bytes({output.data(), target.pos});
@@ -83,6 +91,20 @@ void ReadZstdFile(const std::filesystem::path& path, const ByteConsumer& consume
 }
 
 }  // namespace
+
+bool NamesTransientError(std::string_view message) {
+  constexpr std::array kErrorNumbers = {EIO,    ENOMEM, EMFILE, ENFILE,    ENOSPC,  EDQUOT,
+                                        ESTALE, EINTR,  EAGAIN, ETIMEDOUT, ENOTCONN};
+  return std::ranges::any_of(kErrorNumbers, [&](int number) {
+    return message.find(": " + std::generic_category().message(number)) != std::string_view::npos;
+  });
+}
+
+void FailSourceRead(const std::filesystem::path& path, const std::error_code& error) {
+  const std::string message = fmt::format("cannot read {}: {}", path.string(), error.message());
+  if (NamesTransientError(message)) throw EnvironmentError(message);
+  throw UserError(message);
+}
 
 void ReadDecompressedFile(const std::filesystem::path& path, const ByteConsumer& consume_bytes) {
   const std::string extension = ConvertToLowerCase(path.extension());

@@ -5,10 +5,16 @@
 #include <filesystem>
 #include <functional>
 #include <string>
+#include <system_error>
 
 namespace tercet {
 
 using ByteConsumer = std::function<void(std::string_view)>;
+
+// Whether `message` quotes an error of the operating system that is no fault of the file, such as EIO.
+bool NamesTransientError(std::string_view message);
+// Throws EnvironmentError if `error` is one of those, and otherwise UserError.
+[[noreturn]] void FailSourceRead(const std::filesystem::path& path, const std::error_code& error);
 
 // Passes the content of `path` to `consume_bytes`, in constant memory. Decompresses every member of a file
 // named *.gz or *.zst. Unlike DuckDB's readers, it throws UserError naming `path` if such a file is

@@ -1,4 +1,5 @@
-// Verifies the optional page checksums of a Parquet file, which DuckDB's reader ignores.
+// Verifies the pages of a Parquet file: their optional checksums, which DuckDB's reader ignores, and the
+// sizes in their headers, which it trusts.
 #pragma once
 
 #include <filesystem>
@@ -8,7 +9,7 @@
 namespace tercet {
 
 // Throws UserError naming `path` and the column if a page's header is malformed or its CRC-32 is wrong, and
-// DuckDbError if the footer is unreadable. Of a file without checksums it reads one header per column chunk.
+// DuckDbError if the footer is unreadable. Of a page without a checksum it reads only the header.
 void VerifyPageChecksums(TaskDatabase& database, const std::filesystem::path& path);
 
 }  // namespace tercet

@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
+#include <set>
 
 #include "common/ascii.h"
 #include "common/error.h"
@@ -13,6 +15,8 @@
 
 namespace tercet {
 namespace {
+
+constexpr std::string_view kMissingTimeCause = "is the NaT of pandas; export it as NULL, with has_nulls=True";
 
 bool IsNumeric(const SqlType& type) {
   return IsNumberType(type) || type.name == "FLOAT" || type == kBooleanType;
@@ -47,7 +51,8 @@ Conversion ConvertValue(const std::string& value, const SqlType& source, const S
   if (source.name == "BLOB" && target == kVarcharType)
     return {fmt::format("decode({})", value), fmt::format("try(decode({})) IS NOT NULL", value)};
   const std::string result = fmt::format("TRY_CAST({} AS {})", value, target.name);
-  if (source == kVarcharType) return {result, FormatPlainCheck(value, target, {}, ",")};
+  if (source == kVarcharType)
+    return {FormatTextCast(value, target), FormatPlainCheck(value, target, {}, ",")};
   if (!(IsNumeric(source) && IsNumeric(target)) &&
       !(IsDateOrAnyTimestamp(source) && IsDateOrAnyTimestamp(target)))
     return {"NULL::" + target.name, "FALSE"};
@@ -68,91 +73,190 @@ std::string FormatReaderCall(const std::filesystem::path& path) {
 ParquetSourceReader::ParquetSourceReader(TaskDatabase& database, const TableDefinition& table,
                                          const SourceFile& file)
     : database_(database), table_(table), file_(file) {
-  std::map<std::string, SourceColumn> available_columns;  // by lower-case name
-  for (const auto& [name, value] : file.partition_values)
-    available_columns[name] = {FormatPartitionValue(value), kVarcharType};
+  std::multimap<std::string, SourceColumn> file_columns;  // by lower-case name
   std::vector<std::string> names;
-  const std::string sql =
-      fmt::format("SELECT column_name, column_type FROM (DESCRIBE FROM {})", FormatReaderCall(file.path));
-  for (const SqlRow& row : database.GetConnection().QueryRows(sql).rows) {
-    const std::string& name = names.emplace_back(std::get<std::string>(row[0]));
-    available_columns[ConvertToLowerCase(name)] = {"file." + QuoteIdentifier(name),
-                                                   ParseType(std::get<std::string>(row[1]))};
-  }
-  has_row_number_column_ = available_columns.contains(std::string(kRowNumberColumn));
+  for (const SourceColumn& column : ListFileColumns())
+    file_columns.emplace(ConvertToLowerCase(names.emplace_back(column.name)), column);
+  has_row_number_column_ = file_columns.contains(std::string(kRowNumberColumn));
   for (const ColumnDefinition& column : table.columns) {
-    const auto found = available_columns.find(ConvertToLowerCase(column.name));
-    if (found == available_columns.end()) {
-      throw UserError(fmt::format("{}: column {} is missing; the file has the columns {:.1000}", file.path,
-                                  column.name, JoinSql(names)));
+    const std::string name = ConvertToLowerCase(column.name);
+    const size_t count = file_columns.count(name);
+    if (count == 1) {
+      columns_.push_back(file_columns.find(name)->second);
+    } else if (count == 0 && file.partition_values.contains(name)) {
+      columns_.push_back({column.name, FormatPartitionValue(file.partition_values.at(name)), kVarcharType});
+    } else {
+      throw UserError(fmt::format("{}: column {} is {}; the file has the columns {:.1000}", file.path,
+                                  column.name, count == 0 ? "missing" : "repeated", JoinSql(names)));
     }
-    columns_.push_back(found->second);
   }
+}
+
+// DuckDB renames a column whose name repeats an earlier one, so the names are those of the file's schema.
+std::vector<ParquetSourceReader::SourceColumn> ParquetSourceReader::ListFileColumns() const {
+  const RowSet descriptions = database_.GetConnection().QueryRows(
+      fmt::format("SELECT column_name, column_type FROM (DESCRIBE FROM {})", FormatReaderCall(file_.path)));
+  const RowSet elements = database_.GetConnection().QueryRows(fmt::format(
+      "SELECT name, greatest(num_children, 0), coalesce(if(type LIKE '%BYTE_ARRAY', precision, 0), 0), type "
+      "= "
+      "'INT96', regexp_matches(logical_type, 'isAdjustedToUTC=1.*NANOS=Nano') FROM parquet_schema({})",
+      QuoteInputPath(file_.path)));
+  std::vector<SourceColumn> columns;
+  uint64_t nested_element_count = 0;  // of the last column, and not yet visited
+  for (size_t index = 1; index < elements.rows.size() && columns.size() < descriptions.rows.size(); ++index) {
+    const SqlRow& element = elements.rows[index];
+    if (nested_element_count > 0) {
+      --nested_element_count;
+    } else {
+      const SqlRow& description = descriptions.rows[columns.size()];
+      columns.push_back({.name = std::get<std::string>(element[0]),
+                         .sql = "file." + QuoteIdentifier(std::get<std::string>(description[0])),
+                         .type = ParseType(std::get<std::string>(description[1])),
+                         .element = index,
+                         .precision = static_cast<int>(std::get<BigInt>(element[2]).get_si()),
+                         .is_int96 = element[3] == SqlValue(BigInt(1)),
+                         .has_utc_nanoseconds = element[4] == SqlValue(BigInt(1))});
+    }
+    nested_element_count += std::get<BigInt>(element[1]).get_ui();
+  }
+  return columns;
+}
+
+uint64_t ParquetSourceReader::FindRow(const std::filesystem::path& path, const SourceColumn& column,
+                                      const std::string& condition) const {
+  const RowSet rows = database_.GetConnection().QueryRows(fmt::format(
+      "SELECT position FROM (SELECT row_number() OVER () AS position, if({} IS NULL, FALSE, {}) AS "
+      "is_match FROM {} AS file) WHERE is_match LIMIT 1",
+      column.sql, condition, FormatReaderCall(path)));
+  return rows.rows.empty() ? 0 : std::get<BigInt>(rows.rows[0][0]).get_ui();
+}
+
+void ParquetSourceReader::RefuseRow(uint64_t row_number, const SourceColumn& column,
+                                    std::string_view cause) const {
+  if (row_number == 0) return;
+  throw UserError(fmt::format("{}: column {} has type {}, and the value in row {} {}", file_.path,
+                              column.name, column.is_int96 ? "INT96" : column.type.name, row_number, cause));
+}
+
+bool ParquetSourceReader::HasMetadata(std::string_view function, std::string_view condition) const {
+  const std::string sql =
+      fmt::format("SELECT 1 FROM {}({}) WHERE {} LIMIT 1", function, QuoteInputPath(file_.path), condition);
+  return !database_.GetConnection().QueryRows(sql).rows.empty();
 }
 
 void ParquetSourceReader::CheckConversions() const {
   CheckDecimalPrecisions();
-  CheckInt96Columns();
+  CheckTexts();
+  CheckTimeRanges();
+  CheckNanoseconds();
   for (size_t index = 0; index < columns_.size(); ++index) {
-    const auto& [value, type] = columns_[index];
+    const SourceColumn& source = columns_[index];
     const ColumnDefinition& column = table_.columns[index];
-    const std::string exactness = ConvertValue(value, type, column.type).exactness;
+    const std::string exactness = ConvertValue(source.sql, source.type, column.type).exactness;
     if (exactness == "TRUE") continue;
-    const RowSet inexact = database_.GetConnection().QueryRows(
-        fmt::format("SELECT position, left(value::VARCHAR, 100) FROM (SELECT row_number() OVER () AS "
-                    "position, {} AS value, {} AS is_exact "
-                    "FROM {} AS file) WHERE value IS NOT NULL AND is_exact IS NOT TRUE LIMIT 1",
-                    value, exactness, FormatReaderCall(file_.path)));
-    if (inexact.rows.empty()) continue;
+    const uint64_t row_number = FindRow(file_.path, source, fmt::format("({}) IS NOT TRUE", exactness));
+    if (row_number == 0) continue;
+    const RowSet value = database_.GetConnection().QueryRows(fmt::format(
+        "SELECT left(value::VARCHAR, 100) FROM (SELECT {} AS value FROM {} AS file LIMIT 1 OFFSET {})",
+        source.sql, FormatReaderCall(file_.path), row_number - 1));
     throw UserError(
         fmt::format("{}: column {} has type {}, and the value {} in row {} does not convert to the schema's "
                     "{} without loss",
-                    file_.path, column.name, type.name, std::get<std::string>(inexact.rows[0][1]),
-                    std::get<BigInt>(inexact.rows[0][0]).get_ui(), column.type.name));
+                    file_.path, column.name, source.type.name, std::get<std::string>(value.rows.at(0)[0]),
+                    row_number, column.type.name));
   }
 }
 
 // DuckDB reads a wider DECIMAL as a DOUBLE, which version 1.5.1 multiplies by a power of 256 for most widths.
 void ParquetSourceReader::CheckDecimalPrecisions() const {
-  if (std::ranges::count(columns_, kDoubleType, &SourceColumn::type) == 0) return;
-  const std::string sql = fmt::format(
-      "SELECT name, precision FROM parquet_schema({}) WHERE precision > 38 AND type LIKE '%BYTE_ARRAY'",
-      QuoteInputPath(file_.path));
-  for (const SqlRow& row : database_.GetConnection().QueryRows(sql).rows) {
-    const auto& name = std::get<std::string>(row[0]);
-    if (std::ranges::count(columns_, "file." + QuoteIdentifier(name), &SourceColumn::sql) == 0) continue;
+  for (const SourceColumn& column : columns_) {
+    if (column.type != kDoubleType || column.precision == 0) continue;
     throw UserError(fmt::format(
         "{}: column {} is a DECIMAL of {} digits, which cannot be read exactly; export it with at most 38",
-        file_.path, name, std::get<BigInt>(row[1]).get_ui()));
+        file_.path, column.name, column.precision));
   }
 }
 
-// DuckDB reads an INT96 as TIMESTAMP, and drops its nanoseconds.
-void ParquetSourceReader::CheckInt96Columns() const {
-  if (std::ranges::count(columns_, ParseType("TIMESTAMP"), &SourceColumn::type) == 0) return;
-  std::filesystem::path copy_path;
-  const std::string sql =
-      fmt::format("SELECT name FROM parquet_schema({}) WHERE type = 'INT96'", QuoteInputPath(file_.path));
-  for (const SqlRow& row : database_.GetConnection().QueryRows(sql).rows) {
-    const auto& name = std::get<std::string>(row[0]);
-    const auto column = std::ranges::find(columns_, "file." + QuoteIdentifier(name), &SourceColumn::sql);
-    if (column == columns_.end() || column->type.kind != TypeKind::kTimestamp) continue;
-    if (copy_path.empty()) CopyWithInt96AsBlob(file_.path, copy_path = database_.MakeTemporaryPath());
-    ResultStream stream = database_.GetConnection().StreamQuery(
-        fmt::format("SELECT hex({}) FROM {} AS file", column->sql, FormatReaderCall(copy_path)));
-    uint64_t row_number = 0;
-    while (const std::optional<ResultBatch> batch = stream.ReadBatch()) {
-      const ResultColumn& values = batch->GetColumn(0);
-      for (size_t index = 0; index < batch->GetRowCount(); ++index) {
-        ++row_number;
-        if (values.IsNull(index) || IsWholeMicrosecond(values.GetString(index))) continue;
-        throw UserError(
-            fmt::format("{}: column {} has type INT96, and the value in row {} has nanoseconds, which would "
-                        "be lost; export it in microseconds",
-                        file_.path, name, row_number));
-      }
+// In one encoding, DuckDB validates only the concatenation of a page's strings.
+void ParquetSourceReader::CheckTexts() const {
+  if (!HasMetadata("parquet_metadata", "encodings LIKE '%DELTA_LENGTH_BYTE_ARRAY%'")) return;
+  for (const SourceColumn& column : columns_) {
+    if (column.element == 0 || (column.type != kVarcharType && column.type.kind != TypeKind::kOther))
+      continue;
+    RefuseRow(
+        FindRow(file_.path, column, fmt::format("try(decode(encode({}::VARCHAR))) IS NULL", column.sql)),
+        column, "is not valid UTF-8; export the file again");
+  }
+}
+
+void ParquetSourceReader::CheckTimeRanges() const {
+  if (std::ranges::none_of(columns_, IsDateOrAnyTimestamp, &SourceColumn::type)) return;
+  const bool may_have_missing_times = HasMetadata("parquet_file_metadata", "created_by LIKE 'fastparquet%'");
+  // Spark 2 and Hive write a calendar that is Julian before 1582-10-15. Spark 3 marks it.
+  const bool has_spark_version = HasMetadata("parquet_kv_metadata", "key = 'org.apache.spark.version'");
+  const bool has_legacy_dates = HasMetadata(
+      "parquet_kv_metadata",
+      fmt::format("key = 'org.apache.spark.legacyDateTime' OR (key = 'org.apache.spark.version' AND "
+                  "regexp_matches(value::VARCHAR, '^[12][.]')) OR (key = 'writer.date.proleptic' AND value = "
+                  "'false') OR (key = 'org.apache.spark.sql.parquet.row.metadata' AND NOT {})",
+                  has_spark_version));
+  const bool has_legacy_int96 = HasMetadata("parquet_kv_metadata",
+                                            "key = 'org.apache.spark.legacyINT96' OR (key = "
+                                            "'org.apache.spark.version' AND value::VARCHAR LIKE '3.0.%')");
+  for (const SourceColumn& column : columns_) {
+    if (!IsDateOrAnyTimestamp(column.type)) continue;
+    if (may_have_missing_times && column.type.kind != TypeKind::kDate) {
+      const std::string_view unit = column.type.name == "TIMESTAMP_NS" ? "ns" : "us";
+      RefuseRow(FindRow(file_.path, column, fmt::format("epoch_{}({}) < -{}", unit, column.sql, INT64_MAX)),
+                column, kMissingTimeCause);
+    }
+    if (!has_legacy_dates && !(has_legacy_int96 && column.is_int96)) continue;
+    RefuseRow(
+        FindRow(file_.path, column, fmt::format("epoch({}) < epoch(DATE '1582-10-15')", column.sql)), column,
+        "is before 1582-10-15 in the legacy calendar of Spark and Hive, so it would shift; export it with "
+        "datetimeRebaseModeInWrite and int96RebaseModeInWrite set to CORRECTED, or as text");
+  }
+}
+
+void ParquetSourceReader::CheckNanoseconds() const {
+  constexpr std::string_view kCause = "has nanoseconds, which would be lost; export it in microseconds";
+  std::set<size_t> nanosecond_elements;
+  std::vector<SourceColumn> columns;
+  for (const SourceColumn& column : columns_) {
+    if (!IsDateOrAnyTimestamp(column.type) || (!column.is_int96 && !column.has_utc_nanoseconds)) continue;
+    columns.push_back(column);
+    if (!column.is_int96) nanosecond_elements.insert(column.element);
+  }
+  if (columns.empty()) return;
+  const std::filesystem::path copy_path = database_.MakeTemporaryPath();
+  CopyWithRawTimestamps(file_.path, nanosecond_elements, copy_path);
+  for (const SourceColumn& column : columns) {
+    if (column.is_int96) {
+      RefuseRow(FindInt96WithNanoseconds(copy_path, column), column, kCause);
+      continue;
+    }
+    const uint64_t row_number =
+        FindRow(copy_path, column, fmt::format("epoch_ns({}) % 1000 <> 0", column.sql));
+    if (row_number == 0) continue;
+    RefuseRow(FindRow(copy_path, column, fmt::format("epoch_ns({}) < -{}", column.sql, INT64_MAX)), column,
+              kMissingTimeCause);
+    RefuseRow(row_number, column, kCause);
+  }
+}
+
+uint64_t ParquetSourceReader::FindInt96WithNanoseconds(const std::filesystem::path& copy_path,
+                                                       const SourceColumn& column) const {
+  ResultStream stream = database_.GetConnection().StreamQuery(
+      fmt::format("SELECT hex({}) FROM {} AS file", column.sql, FormatReaderCall(copy_path)));
+  uint64_t row_number = 0;
+  while (const std::optional<ResultBatch> batch = stream.ReadBatch()) {
+    const ResultColumn& values = batch->GetColumn(0);
+    for (size_t index = 0; index < batch->GetRowCount(); ++index) {
+      ++row_number;
+      if (!values.IsNull(index) && !IsWholeMicrosecond(values.GetString(index))) return row_number;
     }
   }
+  return 0;
 }
 
 std::string ParquetSourceReader::FormatRows(std::optional<RowRange> rows) const {

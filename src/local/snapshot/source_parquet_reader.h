@@ -13,7 +13,7 @@ namespace tercet {
 // The arguments of the constructor must outlive the reader. Methods throw DuckDbError for a malformed file.
 class ParquetSourceReader {
  public:
-  // Throws UserError if neither the file nor its partition values have a column.
+  // Throws UserError if neither the file nor its partition values have a column, or if the file has it twice.
   ParquetSourceReader(TaskDatabase& database, const TableDefinition& table, const SourceFile& file);
 
   // Throws UserError naming the row, the column and the first value that its conversion would change.
@@ -23,12 +23,28 @@ class ParquetSourceReader {
 
  private:
   struct SourceColumn {
+    std::string name;
     std::string sql;
-    SqlType type;
+    SqlType type;        // as DuckDB reads it
+    size_t element = 0;  // its index in the file's schema; zero for a partition value
+    int precision = 0;   // of a DECIMAL that is stored as bytes
+    bool is_int96 = false;
+    bool has_utc_nanoseconds = false;
   };
 
+  std::vector<SourceColumn> ListFileColumns() const;
+  // The number of the first row of `path` whose value in `column` is not NULL and satisfies the SQL
+  // `condition`, or zero.
+  uint64_t FindRow(const std::filesystem::path& path, const SourceColumn& column,
+                   const std::string& condition) const;
+  uint64_t FindInt96WithNanoseconds(const std::filesystem::path& copy_path, const SourceColumn& column) const;
+  // Does nothing if `row_number` is zero.
+  void RefuseRow(uint64_t row_number, const SourceColumn& column, std::string_view cause) const;
+  bool HasMetadata(std::string_view function, std::string_view condition) const;
   void CheckDecimalPrecisions() const;
-  void CheckInt96Columns() const;
+  void CheckTexts() const;
+  void CheckTimeRanges() const;
+  void CheckNanoseconds() const;
 
   TaskDatabase& database_;
   const TableDefinition& table_;

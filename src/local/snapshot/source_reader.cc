@@ -6,29 +6,26 @@
 #include "common/error.h"
 #include "local/snapshot/source_csv_conversion.h"
 #include "local/snapshot/source_csv_reader.h"
+#include "local/snapshot/source_integrity.h"
 #include "local/snapshot/source_parquet_reader.h"
 #include "local/snapshot/table_columns.h"
 
 namespace tercet {
 namespace {
 
-// DuckDB's message goes on to suggest options of read_csv, which `snapshot add` does not have.
-std::string DescribeCsvError(const std::string& message) {
-  if (message.find("invalid state") != std::string::npos) {
-    return "it has a misplaced quote";
-  }
-  std::string cause = fmt::format("{:.2000}", message.substr(0, message.find("\nPossible")));
-  if (cause.find("Invalid unicode") != std::string::npos || cause.find("BOM") != std::string::npos) {
-    cause += "\nState --encoding windows-1252 or --encoding utf-16 if the file is not UTF-8";
-  }
-  return cause;
-}
-
 // DuckDB's message goes on to quote the SQL that read the file.
+std::string GetFirstLine(const std::string& message) { return message.substr(0, message.find('\n')); }
+
 std::string DescribeParquetError(const std::string& message, const std::filesystem::path& path) {
-  std::string cause = message.substr(0, message.find('\n'));
+  std::string cause = GetFirstLine(message);
   if (ConvertToLowerCase(path.extension()) == ".parquet") return cause;
   return cause + "\nA CSV file's name must end in .csv, .tsv or .txt, optionally followed by .gz or .zst";
+}
+
+// DuckDB has one kind of error for a truncated file and for a failed read.
+bool IsEnvironmentFault(const DuckDbError& error) {
+  return error.GetKind() == DuckDbErrorKind::kInterrupted ||
+         error.GetKind() == DuckDbErrorKind::kOutOfMemory || NamesTransientError(error.what());
 }
 
 }  // namespace
@@ -41,7 +38,7 @@ bool IsCsvFile(const std::filesystem::path& path) {
 
 std::string FormatSourceRows(TaskDatabase& database, const TableDefinition& table, const SourceFile& file,
                              std::optional<RowRange> rows) {
-  if (IsCsvFile(file.path)) return ConvertCsvRows(database, table, file);
+  if (IsCsvFile(file.path)) return ConvertCsvRows(database, table, file, CsvReader(database, table, file));
   return ParquetSourceReader(database, table, file).FormatRows(rows);
 }
 
@@ -56,12 +53,18 @@ void ReportReadErrors(const std::filesystem::path& path, const std::function<voi
     read_file();
   } catch (const DuckDbError& error) {
     const DuckDbErrorKind kind = error.GetKind();
-    if (kind == DuckDbErrorKind::kInterrupted || kind == DuckDbErrorKind::kOutOfMemory ||
-        kind == DuckDbErrorKind::kLimitExceeded)
-      throw;
-    throw UserError(fmt::format("{}: the file is truncated, corrupt or not {}", path.string(),
-                                IsCsvFile(path) ? "CSV: " + DescribeCsvError(error.what())
-                                                : "Parquet: " + DescribeParquetError(error.what(), path)));
+    if (kind == DuckDbErrorKind::kLimitExceeded) {
+      throw UserError(
+          fmt::format("{}: reading the file exceeds a task's memory limit; it is corrupt, or needs "
+                      "to be exported with smaller pages, row groups or values",
+                      path.string()));
+    }
+    // Of a CSV file, DuckDB reads only the temporary copy.
+    if (IsEnvironmentFault(error) || (IsCsvFile(path) && kind != DuckDbErrorKind::kData)) throw;
+    if (IsCsvFile(path))
+      throw UserError(fmt::format("{}: a value is invalid: {}", path.string(), GetFirstLine(error.what())));
+    throw UserError(fmt::format("{}: the file is truncated, corrupt or not Parquet: {}", path.string(),
+                                DescribeParquetError(error.what(), path)));
   }
 }
 

@@ -29,7 +29,8 @@ std::string FormatSourceRows(TaskDatabase& database, const TableDefinition& tabl
 std::string DescribeRow(TaskDatabase& database, const TableDefinition& table, const SourceFile& file,
                         uint64_t row_number);
 
-// Calls `read_file`, and turns a failure of DuckDB's reader into a UserError that names `path`.
+// Calls `read_file`, and turns a failure of DuckDB's reader into a UserError that names `path`, unless a
+// retry may succeed.
 void ReportReadErrors(const std::filesystem::path& path, const std::function<void()>& read_file);
 
 }  // namespace tercet

@@ -4,11 +4,14 @@
 
 #include <cmath>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "common/duckdb.h"
 #include "common/error.h"
 #include "common/files.h"
 #include "common/text_table.h"
+#include "local/columnar/parquet_writer.h"
+#include "local/snapshot/table_columns.h"
 #include "server/answers/value_text.h"
 
 namespace tercet {
@@ -110,44 +113,78 @@ std::vector<bool> FindNarrowColumns(const PackedRows& answer) {
   return is_narrow;
 }
 
-// The query that reads `path`, which holds `csv`, the result of FormatCsv(answer).
-std::string PrintCsvQuery(const PackedRows& answer, const std::string& csv,
-                          const std::filesystem::path& path) {
-  constexpr size_t kMinBufferBytes = size_t{1} << 20;
-  std::vector<std::string> definitions;
+// Writes each value's text to a Parquet file, whose columns have positional names.
+void WriteValueTexts(const PackedRows& answer, const std::filesystem::path& path) {
+  constexpr size_t kRowGroupBytes = 16 << 20;
+  std::vector<NamedColumn> columns;
+  columns.reserve(answer.column_names.size());
+  for (size_t column = 0; column < answer.column_names.size(); ++column)
+    columns.push_back({GetPositionalName(column), kVarcharType});
+  ParquetWriter writer(path, columns, false);
+  std::vector<ColumnVector> vectors(columns.size(), ColumnVector(kVarcharType));
+  size_t byte_count = 0;
+  const auto write_row_group = [&] {
+    const std::vector<uint32_t> rows = ListRowIndexes(vectors.front().values.size());
+    for (ColumnVector& vector : vectors)
+      writer.AppendColumn(std::exchange(vector, ColumnVector(kVarcharType)), rows);
+    byte_count = 0;
+  };
+  answer.VisitRows([&](const SqlRow& row) {
+    for (size_t column = 0; column < row.size(); ++column) {
+      const std::string text =
+          IsNull(row[column]) ? "" : FormatValue(row[column], answer.column_types[column]);
+      vectors[column].AppendString(IsNull(row[column]) ? std::nullopt
+                                                       : std::optional<std::string_view>(text));
+      byte_count += sizeof(int64_t) + text.size();
+    }
+    if (byte_count > kRowGroupBytes) write_row_group();
+  });
+  write_row_group();
+  writer.WriteFooter();
+}
+
+// The query that restores `answer` from the file of WriteValueTexts.
+std::string PrintValueQuery(const PackedRows& answer, const std::filesystem::path& path) {
   std::vector<std::string> outputs;
   const std::vector<bool> is_narrow = FindNarrowColumns(answer);
   for (size_t column = 0; column < answer.column_names.size(); ++column) {
     const std::string& type = answer.column_types[column].name;
-    definitions.push_back(fmt::format("c{}: 'VARCHAR'", column));
     // DuckDB's cast from text to 128 bits divides for each digit, and takes 10 microseconds per value.
     const std::string narrow_cast = is_narrow[column] ? fmt::format("::DECIMAL({},{})", kMaxNarrowDigits,
                                                                     answer.column_types[column].scale)
                                                       : "";
     // DuckDB would write a HUGEINT to Parquet as a DOUBLE, and lose digits.
-    outputs.push_back(fmt::format("c{}{}::{} AS {}", column, narrow_cast,
+    outputs.push_back(fmt::format("texts.{}{}::{} AS {}", GetPositionalName(column), narrow_cast,
                                   type.ends_with("HUGEINT") ? "DECIMAL(38,0)" : type,
                                   QuoteIdentifier(answer.column_names[column])));
   }
-  return fmt::format(
-      "SELECT {0} FROM read_csv({1}, columns = {{{2}}}, auto_detect = false, header = true, delim = ',', "
-      "quote = '\"', escape = '\"', new_line = '\\n', allow_quoted_nulls = false, hive_partitioning = false, "
-      "max_line_size = {3}, buffer_size = {3})",
-      fmt::join(outputs, ", "), QuoteString(path.string()), fmt::join(definitions, ", "),
-      csv.size() + kMinBufferBytes);
+  return fmt::format("SELECT {} FROM read_parquet({}, hive_partitioning = false) AS texts",
+                     fmt::join(outputs, ", "), QuoteInputPath(path));
+}
+
+// DuckDB's dictionaries merge values that compare equal: 0.0 and -0.0, or the intervals 1 month and 30 days.
+bool PermitsDictionaries(const PackedRows& answer) {
+  bool has_negative_zero = false;
+  answer.VisitRows([&](const SqlRow& row) {
+    for (const SqlValue& value : row) {
+      const auto* real = std::get_if<double>(&value);
+      has_negative_zero |= real != nullptr && *real == 0 && std::signbit(*real);
+    }
+  });
+  return !has_negative_zero && std::ranges::count(answer.column_types, TypeKind::kOther, &SqlType::kind) == 0;
 }
 
 std::string FormatParquet(const PackedRows& answer, const std::string& provenance) {
   const TemporaryDirectory directory;
-  const std::filesystem::path csv_path = directory.GetPath() / "answer.csv";
+  const std::filesystem::path text_path = directory.GetPath() / "texts.parquet";
   const std::filesystem::path parquet_path = directory.GetPath() / "answer.parquet";
-  const std::string csv = FormatCsv(answer);
-  GetSystemFileSystem().OpenForWriting(csv_path, WriteMode::kTruncateOwnerOnly)->Append(csv);
+  WriteValueTexts(answer, text_path);
   try {
     DuckDbConnection(DuckDbDatabase({.enable_external_access = true}))
         .Execute(fmt::format(
-            "COPY ({}) TO {} (FORMAT parquet{})", PrintCsvQuery(answer, csv, csv_path),
+            "COPY ({}) TO {} (FORMAT parquet{}{})", PrintValueQuery(answer, text_path),
             QuoteString(parquet_path.string()),
+            PermitsDictionaries(answer) ? "" : ", DICTIONARY_SIZE_LIMIT 0",
             provenance.empty() ? "" : ", KV_METADATA {tercet_provenance: " + QuoteString(provenance) + "}"));
   } catch (const DuckDbError& error) {
     if (error.GetKind() != DuckDbErrorKind::kData) throw EnvironmentError(error.what());

@@ -32,6 +32,7 @@ std::string HashFileEnds(const fs::path& path) {
     return ComputeSha256Hex(file->ReadRange(0, byte_count) +
                             file->ReadRange(file->GetSize() - byte_count, byte_count));
   } catch (const EnvironmentError& error) {
+    if (NamesTransientError(error.what())) throw;
     throw UserError(error.what());
   }
 }

@@ -13,7 +13,8 @@ namespace {
 using ::testing::HasSubstr;
 
 // The rows as "a|b" lines, or the message of the UserError.
-std::string ReadCsv(const std::string& columns, const std::string& content, const CsvFormat& format = {}) {
+std::string ReadCsv(const std::string& columns, const std::string& content, const CsvFormat& format = {},
+                    const std::string& original_path = "") {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.GetPath() / "t.csv";
   WriteFileAtomically(path, content);
@@ -21,7 +22,7 @@ std::string ReadCsv(const std::string& columns, const std::string& content, cons
   TaskDatabase database(directory.GetPath(), {});
   std::string text;
   try {
-    const SourceFile file = InspectSourceFile(table, path, format);
+    const SourceFile file = InspectSourceFile(table, path, format, {original_path});
     const RowSet rows = database.GetConnection().QueryRows(
         "SELECT concat_ws('|', *COLUMNS(*)) FROM (SELECT coalesce(COLUMNS(*)::VARCHAR, 'NULL') FROM " +
         FormatSourceRows(database, table, file) + ")");
@@ -64,8 +65,8 @@ TEST(CsvConversionTest, RefusesAMalformedFile) {
   EXPECT_THAT(ReadCsv(kColumns, "id,name\n1,\"a\n2,b\n"), HasSubstr("quote"));
   EXPECT_THAT(ReadCsv(kColumns, "1,a\n"), HasSubstr("add a header"));
   EXPECT_THAT(ReadCsv(kColumns, ""), HasSubstr("add a header"));
-  EXPECT_THAT(ReadCsv(kColumns, "id,name\n1,a\n2\n"), HasSubstr("Line: 3"));
-  EXPECT_THAT(ReadCsv(kColumns, "id,name\n1,a\n2,b,c\n"), HasSubstr("Line: 3"));
+  EXPECT_THAT(ReadCsv(kColumns, "id,name\n1,a\n2\n"), HasSubstr("line 3 has 1 field "));
+  EXPECT_THAT(ReadCsv(kColumns, "id,name\n1,a\n2,b,c\n"), HasSubstr("line 3 has 3 fields"));
 }
 
 TEST(CsvConversionTest, ReadsTheDialectsOfCommonExporters) {
@@ -237,7 +238,147 @@ TEST(CsvConversionTest, KeepsALastCharacterThatCouldTakeACombiningMark) {
 TEST(CsvConversionTest, ReadsASeparatorOfSeveralBytes) {
   const CsvFormat format{.separator = "||"};
   EXPECT_EQ(ReadCsv(kColumns, "id||name\n1||\"a||b\"\n2|||c|\n3||", format), "1|a||b\n2||c|\n3|NULL\n");
-  EXPECT_THAT(ReadCsv(kColumns, "id||name\n1||a\x1F\n", format), HasSubstr("U+001F"));
+  EXPECT_EQ(ReadCsv(kColumns, "id||name\n1||a\x1F\n", format), "1|a\x1F\n");
+}
+
+TEST(CsvConversionTest, RefusesASurplusFieldThatMayHaveShiftedValues) {
+  const std::string columns = "id INTEGER, amount DECIMAL(9,2), note VARCHAR";
+  for (const char* rows : {"1,5.00,x\n2,1,234.50,\n", "2,1,234.50,\n1,5.00,x\n", "1,1,234.50,\n2,2,000.00,\n",
+                           "1,12,5,\n2,13,25,\n", "1,5,x,\n", "1,5,x,\n2,6,y,,\n", "1,5,x\n2,6,y,NA\n"}) {
+    EXPECT_THAT(ReadCsv(columns, std::string("id,amount,note\n") + rows, {.null_text = "NA"}),
+                HasSubstr("but the header has 3; quote each value"))
+        << rows;
+  }
+  EXPECT_THAT(ReadCsv("a VARCHAR, b VARCHAR", "a;b\nLee; Ann;\nLi; Bo;\n"), HasSubstr("line 2 has 3 fields"));
+  EXPECT_EQ(ReadCsv(columns, "id,amount,note\n1,5.00,x,\n2,6.00,,\n"), "1|5.00|x\n2|6.00|NULL\n");
+  EXPECT_EQ(ReadCsv("a INTEGER, b INTEGER NOT NULL", "1|234|\n", {.has_no_header = true}), "1|234\n");
+}
+
+TEST(CsvConversionTest, InfersTheSeparatorOfAFileWithoutHeaderOnlyIfItIsUnique) {
+  const std::string columns = "code VARCHAR, rate DECIMAL(9,4)";
+  EXPECT_THAT(ReadCsv(columns, "USD\t1,0850\n", {.has_no_header = true}), HasSubstr("state --separator"));
+  EXPECT_EQ(ReadCsv(columns, "USD|1,0850\n", {.decimal_separator = ",", .has_no_header = true}),
+            "USD|1.0850\n");
+  EXPECT_EQ(ReadCsv(columns, "\nUSD;1,0850\nEUR;1\n", {.has_no_header = true}), "USD|1.0850\nEUR|1.0000\n");
+  EXPECT_EQ(ReadCsv(kColumns, "1,\"a;b\"\n", {.has_no_header = true}), "1|a;b\n");
+}
+
+TEST(CsvConversionTest, TellsRowsAboveTheHeaderFromATitle) {
+  for (const char* title :
+       {"Loans,\n", "Loans, 2026\n", "Created,by Ann\n", "Rows:,1\n", "\"Loans\" of 2026\n"})
+    EXPECT_EQ(ReadCsv(kColumns, title + std::string("id,name\n1,a\n")), "1|a\n") << title;
+  for (const char* rows : {"7,b\n", "Title\n7,\n\n", "7.5,\"b\nc\"\n"})
+    EXPECT_THAT(ReadCsv(kColumns, rows + std::string("id,name\n1,a\n")), HasSubstr("above the header"))
+        << rows;
+  EXPECT_THAT(ReadCsv("a VARCHAR, b VARCHAR", "A,B1\na,b\nx,y\n"), HasSubstr("line 1 looks like a row"));
+  EXPECT_THAT(ReadCsv("code VARCHAR", "A1\ncode\nx\n"), HasSubstr("line 1 looks like a row"));
+  EXPECT_EQ(ReadCsv("a VARCHAR, b VARCHAR", "Bank,Acme\n\na,b\nx,y\n"), "x|y\n");
+}
+
+TEST(CsvConversionTest, FindsTheStartsOfConcatenatedFiles) {
+  const std::string columns = "a VARCHAR, b VARCHAR";
+  for (const char* header : {"\uFEFF\"a\",\"b\"\n", "b,a\n"})
+    EXPECT_THAT(ReadCsv(columns, std::string("a,b\nx,y\n") + header), HasSubstr("line 3 repeats"));
+  EXPECT_THAT(ReadCsv("code VARCHAR", "\uFEFFcode\nx\n\uFEFFcode\ny\n"), HasSubstr("line 3 repeats"));
+  EXPECT_EQ(ReadCsv(columns, "\uFEFFx,y\n\uFEFFz,y\n\uFEFF", {.has_no_header = true}), "x|y\nz|y\n");
+  EXPECT_EQ(ReadCsv(columns, "a,b\na,a\n"), "a|a\n");
+}
+
+TEST(CsvConversionTest, AppliesTheNullTextToUnquotedFieldsAfterTrimming) {
+  EXPECT_EQ(ReadCsv("a INTEGER, b VARCHAR", "a,b\n -9, -9 \n\"-9\",\"-9\"\n",
+                    {.null_text = "-9", .quoted_empty = "null", .trims_spaces = true}),
+            "NULL|NULL\n-9|-9\n");
+  EXPECT_EQ(
+      ReadCsv("a INTEGER, b VARCHAR", "a,b\n\"NA\",\"NA\"\n", {.null_text = "NA", .quoted_empty = "null"}),
+      "NULL|NA\n");
+  EXPECT_EQ(ReadCsv(kColumns, "id,name\nNA,NA\n", {.null_text = "NA"}), "NULL|NULL\n");
+}
+
+TEST(CsvConversionTest, KeepsEveryCharacterOfAQuotedField) {
+  EXPECT_EQ(ReadCsv(kColumns, "id,name\n1,\"C:\\x\"\n2,\"\\\"\"\n"), "1|C:\\x\n2|\"\n");
+  EXPECT_THAT(ReadCsv(kColumns, "id,name\n1,\"\\\\host\\x\"\n2,\"\\\"\"\n"), HasSubstr("state --escape"));
+  EXPECT_THAT(ReadCsv(kColumns, "id,name\n1,\"a\" \"b\"\n"), HasSubstr("line 2 has a misplaced quote"));
+  EXPECT_EQ(ReadCsv("id INTEGER, v BLOB", "id,v\n1,\"\"\n2,\n3, x\n"), "1|\n2|NULL\n3| x\n");
+}
+
+TEST(CsvConversionTest, SkipsMegabytesOfBlankLines) {
+  const std::string blank_lines(5'000'000, '\n');
+  EXPECT_EQ(ReadCsv(kColumns, blank_lines + "id,name\n1,a\n" + blank_lines + "2,b"), "1|a\n2|b\n");
+  EXPECT_THAT(ReadCsv(kColumns, "id,name\n1," + std::string(5'000'000, 'x')), HasSubstr("longer than 2 MB"));
+}
+
+TEST(CsvConversionTest, ReadsACompactDateOnlyWithAllItsDigits) {
+  for (const auto& [date_format, valid_text, invalid_text] : std::vector<std::array<std::string, 3>>{
+           {"%y%m%d", "090112", "90112"},
+           {"%d%m%Y", "12012009", "1212009"},
+           {"%Y-%j", "2009-12", "2009-366"},
+           {"%Y%m%d %H%M%S", "20090112 000000", "20090112 00000"},
+           {"%d.%m.%Y %H:%M:%S.%n", "12.1.2009 0:00:00.000000000", "12.1.2009 0:00:00.000000001"}}) {
+    EXPECT_EQ(ReadColumn("TIMESTAMP", valid_text, {.date_format = date_format}), "2009-01-12 00:00:00\n");
+    EXPECT_THAT(ReadColumn("TIMESTAMP", invalid_text, {.date_format = date_format}),
+                HasSubstr("not a valid"));
+  }
+  EXPECT_EQ(ReadColumn("DATE", "2024366", {.date_format = "%Y%j"}), "2024-12-31\n");
+}
+
+TEST(CsvConversionTest, ConvertsAValueExactlyOrRefusesIt) {
+  for (const auto& [type, text, expected] : std::vector<std::array<std::string, 3>>{
+           {"DECIMAL(6,6)", "7E-3", ".007000"},
+           {"DECIMAL(10,2)", "1.234567891E7", "12345678.91"},
+           {"TINYINT", "-1.28e2", "-128"},
+           {"DOUBLE", "\"-infinity\"", "-inf"},
+           {"DOUBLE", "0e9", "0.0"},
+           {"TIME", "1:02 pm", "13:02:00"},
+           {"TIME", "12:00:01 AM", "00:00:01"},
+           {"INTEGER[]", "[1, NULL]", "[1, NULL]"},
+           {"TIMESTAMP_MS", "2026-01-02 03:04:05.678", "2026-01-02 03:04:05.678"}}) {
+    EXPECT_EQ(ReadColumn(type, text), expected + "\n");
+  }
+  for (const auto& [type, text] :
+       std::vector<std::array<std::string, 2>>{{"DECIMAL(12,2)", "9.87654321E10"},
+                                               {"TINYINT", "1.28e2"},
+                                               {"DOUBLE", "-1e999"},
+                                               {"DOUBLE", "1e-999"},
+                                               {"FLOAT", "1e39"},
+                                               {"TIME", "10:00:00+05"},
+                                               {"TIME", "10:00:00.1234567"},
+                                               {"INTEGER[]", "[1.5]"},
+                                               {"TIMESTAMP_S", "2026-01-02 03:04:05.5"}}) {
+    EXPECT_THAT(ReadColumn(type, text), HasSubstr("is not a valid")) << text;
+  }
+}
+
+TEST(CsvConversionTest, FindsATotalThatIsRoundedOrZero) {
+  const std::string columns = "name VARCHAR, amount DECIMAL(9,2)";
+  for (const char* rows : {"a,33\nb,33\nc,33\nSum,100\n", "a,0.1\nb,0.2\nc,-0.3\nTOTAL\u00A0:,0\n",
+                           "a,1.11\nb,2.22\nc,3.33\n,6.67\n", "a,1.11\nb,2.22\nc,3.33\nTotal Amount,6.65\n",
+                           "a,0\nb,0\nc,0\nTotal,0\n"}) {
+    const std::string content = std::string("name,amount\n") + rows;
+    EXPECT_THAT(ReadCsv(columns, content), HasSubstr("line 5 looks like a total of other rows; state"))
+        << rows;
+    EXPECT_EQ(std::ranges::count(ReadCsv(columns, content, {.total_row = "skip"}), '\n'), 3) << rows;
+  }
+  EXPECT_EQ(ReadCsv(kColumns, "id,name\n1,a\n5,b\nTotal,\n", {.total_row = "skip"}), "1|a\n5|b\n");
+  EXPECT_EQ(ReadCsv(columns, "name,amount\nALL,1\nALL,-1\nEUR,2\nEUR,-2\n"),
+            "ALL|1.00\nALL|-1.00\nEUR|2.00\nEUR|-2.00\n");
+}
+
+TEST(CsvConversionTest, NeverSkipsALastRowThatMayBeData) {
+  const std::string columns = "id INTEGER, name VARCHAR, amount INTEGER";
+  for (const char* row : {"3,Total Energies,40\n", "3,ALL,12\n", "3,total return,40\n", "7,Total,40\n"}) {
+    EXPECT_THAT(ReadCsv(columns, std::string("id,name,amount\n1,a,5\n2,b,7\n") + row, {.total_row = "skip"}),
+                HasSubstr("line 4 looks like a total of other rows; remove it"))
+        << row;
+  }
+  EXPECT_THAT(ReadCsv("a INTEGER, b INTEGER", "a,b\n1,10\n2,20\n3,30\n6,5\n", {.total_row = "skip"}),
+              HasSubstr("remove it"));
+}
+
+TEST(CsvConversionTest, ReadsAPartitionValueInItsOwnSpelling) {
+  const CsvFormat format{.decimal_separator = ",", .date_format = "%Y%m%d"};
+  const std::string columns = "id INTEGER, v DECIMAL(9,3), day DATE";
+  for (const char* path : {"v=1.500/day=2026-01-02/t.csv", "v=1,5/day=20260102/t.csv"})
+    EXPECT_EQ(ReadCsv(columns, "id\n1\n", format, path), "1|1.500|2026-01-02\n");
 }
 
 // The last two rows of a file with the columns a and b, in which DuckDB's first buffer ends between `prefix`

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "catalog/schema.h"
+#include "common/encoding.h"
 #include "local/columnar/bit_packing.h"
 #include "local/columnar/thrift_compact.h"
 
@@ -27,9 +28,26 @@ class ParquetSourceReaderTest : public testing::Test {
     }
   }
 
-  void WriteRow(const std::string& select_list) {
+  void WriteRow(const std::string& select_list, const std::string& options = "FORMAT parquet") {
     database_.GetConnection().Execute(
-        fmt::format("COPY (SELECT {}) TO {}", select_list, QuoteString(path_.string())));
+        fmt::format("COPY (SELECT {}) TO {} ({})", select_list, QuoteString(path_.string()), options));
+  }
+
+  void WriteUtcNanoseconds(int64_t nanoseconds) {
+    constexpr int kInt64 = 2;
+    const ThriftStruct unit = ThriftStruct().AddStruct(3, ThriftStruct());
+    const ThriftStruct type =
+        ThriftStruct().AddStruct(8, ThriftStruct().AddBoolean(1, true).AddStruct(2, unit));
+    std::string value;
+    AppendInteger(value, nanoseconds);
+    WritePlainValue(kInt64, ThriftStruct().AddStruct(10, type), value);
+  }
+
+  void ReplaceBytes(const std::string& old_bytes, const std::string& new_bytes) {
+    std::string bytes = ReadFile(path_);
+    for (size_t index = 0; (index = bytes.find(old_bytes, index)) != std::string::npos;)
+      bytes.replace(index, old_bytes.size(), new_bytes);
+    WriteFileAtomically(path_, bytes);
   }
 
   // A value on 1970-01-01.
@@ -91,6 +109,7 @@ TEST_F(ParquetSourceReaderTest, AcceptsAnotherTypeIfEachValueConvertsExactly) {
       {"'2026-02-03 00:00:00'::TIMESTAMP_NS", "DATE", "2026-02-03"},
       {"'2026-02-03 04:05:06+01'::TIMESTAMPTZ", "TIMESTAMP", "2026-02-03 03:05:06"},
       {"'abc'::BLOB", "VARCHAR", "abc"},
+      {"''::BLOB", "BLOB", ""},
       {"'2026-02-03'", "DATE", "2026-02-03"}};
   for (const auto& [value, type, expected] : cases) {
     WriteRow(value + " AS v");
@@ -122,6 +141,51 @@ TEST_F(ParquetSourceReaderTest, RefusesAnInt96OnlyIfItHasNanoseconds) {
   EXPECT_EQ(ReadValue("TIMESTAMP"), "1970-01-01 01:00:00.000001");
   WriteInt96(3'600'000'001'001);
   EXPECT_THAT(ReadValue("TIMESTAMP"), HasSubstr("row 1 has nanoseconds"));
+}
+
+TEST_F(ParquetSourceReaderTest, RefusesAUtcTimestampOnlyIfItHasNanoseconds) {
+  WriteUtcNanoseconds(-1000);
+  EXPECT_EQ(ReadValue("TIMESTAMP"), "1969-12-31 23:59:59.999999");
+  WriteUtcNanoseconds(5);
+  EXPECT_THAT(ReadValue("DATE"), HasSubstr("row 1 has nanoseconds"));
+  WriteUtcNanoseconds(INT64_MIN);
+  EXPECT_THAT(ReadValue("TIMESTAMP"), HasSubstr("NaT"));
+}
+
+TEST_F(ParquetSourceReaderTest, RefusesTheMissingTimeOfFastparquet) {
+  for (const char* type : {"TIMESTAMP", "TIMESTAMP_NS"}) {
+    WriteRow(fmt::format("'2026-01-02 03:04:05'::{} AS v", type), "COMPRESSION uncompressed");
+    ReplaceBytes("DuckDB vers", "fastparquet");
+    EXPECT_EQ(ReadValue("TIMESTAMP"), "2026-01-02 03:04:05");
+    const int64_t units = 1'767'323'045LL * (type == std::string("TIMESTAMP") ? 1'000'000 : 1'000'000'000);
+    const int64_t missing_time = INT64_MIN;
+    std::string bytes = ReadFile(path_);  // its statistics stay, since those of pandas omit NaT
+    WriteFileAtomically(path_,
+                        bytes.replace(bytes.find(ViewBytes(units)), sizeof(units), ViewBytes(missing_time)));
+    EXPECT_THAT(ReadValue("TIMESTAMP"), HasSubstr("NaT")) << type;
+  }
+}
+
+TEST_F(ParquetSourceReaderTest, MatchesColumnsByTheirNamesInTheFile) {
+  WriteRow("{v: [1], w: 2} AS nested, 3 AS xyz1, 4 AS xyz2, 5 AS v");
+  ReplaceBytes("xyz2", "XYZ1");
+  EXPECT_EQ(ReadValue("INTEGER"), "5");
+  WriteRow("1 AS v, 2 AS w");
+  ReplaceBytes("\x01w", "\x01V");
+  EXPECT_THAT(ReadValue("INTEGER"), HasSubstr("column v is repeated"));
+}
+
+TEST_F(ParquetSourceReaderTest, RefusesAnAncientValueOfTheLegacyCalendar) {
+  const auto read_value = [&](const std::string& value, const std::string& metadata) {
+    WriteRow(value + " AS v", "KV_METADATA {" + metadata + "}");
+    return ReadValue("TIMESTAMP");
+  };
+  for (const char* metadata : {"'org.apache.spark.version': '2.4.8'", "'org.apache.spark.legacyDateTime': ''",
+                               "'writer.date.proleptic': 'false'"}) {
+    EXPECT_THAT(read_value("TIMESTAMP '1000-01-01'", metadata), HasSubstr("legacy calendar"));
+    EXPECT_EQ(read_value("DATE '1582-10-15'", metadata), "1582-10-15 00:00:00");
+  }
+  EXPECT_EQ(read_value("DATE '0001-01-01'", "'org.apache.spark.version': '3.5.1'"), "0001-01-01 00:00:00");
 }
 
 TEST_F(ParquetSourceReaderTest, ReadsAMissingColumnFromThePartitionDirectory) {

@@ -1,0 +1,262 @@
+#include "local/snapshot/source_csv_layout.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+#include <span>
+
+#include "common/ascii.h"
+#include "local/snapshot/source_csv_spelling.h"
+#include "local/snapshot/source_csv_text.h"
+#include "local/snapshot/table_columns.h"
+
+namespace tercet {
+namespace {
+
+constexpr size_t kMaxTitleLineCount = 50;
+constexpr size_t kMaxFieldCount = 4096;
+constexpr size_t kSampleRecordCount = 100;
+
+// The most likely one is first.
+std::vector<std::string> ListSeparators(const CsvFormat& format) {
+  if (!format.separator.empty()) return {format.separator};
+  if (format.decimal_separator == ",") return {";", "\t", "|", ","};
+  return {",", ";", "\t", "|"};
+}
+
+bool IsBlankField(const CsvField& field) { return TrimSpaces(field.text).empty(); }
+
+struct Line {
+  std::string_view text;  // from the start of the line to the end of the known text
+  uint64_t number = 0;
+};
+
+class LayoutFinder {
+ public:
+  LayoutFinder(TaskDatabase& database, const TableDefinition& table, const SourceFile& file)
+      : database_(database), table_(table), file_(file) {}
+
+  CsvLayout FindLayout(std::string_view& text, uint64_t line_number) {
+    data_ = {text, line_number};
+    header_line_number_ = line_number;
+    const std::vector<Line> lines = ListFirstLines();
+    file_.csv_format.has_no_header ? AssumeSchemaOrder() : FindHeader(lines);
+    if (layout_.field_names.size() > kMaxFieldCount) {
+      throw UserError(fmt::format("{}: line {} has {} fields, but at most {} are supported", file_.path,
+                                  header_line_number_, layout_.field_names.size(), kMaxFieldCount));
+    }
+    MatchColumns();
+    CheckTitle(lines);
+    text = data_.text;
+    layout_.first_data_line_number = data_.number;
+    return layout_;
+  }
+
+ private:
+  // Those that may be a title or the header, without the empty ones.
+  std::vector<Line> ListFirstLines() const {
+    std::vector<Line> lines;
+    for (Line line = data_; !line.text.empty() && lines.size() <= kMaxTitleLineCount &&
+                            data_.text.size() - line.text.size() <= kMaxRecordBytes;
+         ++line.number) {
+      const size_t size = std::min(line.text.find_first_of("\r\n"), line.text.size());
+      if (size > 0) lines.push_back(line);
+      line.text.remove_prefix(size);
+      SkipLineBreak(line.text);
+    }
+    return lines;
+  }
+
+  // Of the first records: how many have the expected fields, and how many of those have no quote in an
+  // unquoted field.
+  std::pair<size_t, size_t> CountMatchingRecords(const std::string& separator) const {
+    CsvParser parser = MakeCsvParser(file_, separator, data_.number);
+    const size_t field_count = layout_.field_names.size();
+    std::pair<size_t, size_t> counts;
+    try {
+      for (std::string_view text = data_.text; !text.empty() && counts.first < kSampleRecordCount &&
+                                               data_.text.size() - text.size() <= kMaxRecordBytes;) {
+        const CsvRecord& record = parser.ParseRecord(text);
+        if (record.IsBlank()) continue;
+        if (record.fields.size() < field_count ||
+            !std::ranges::all_of(std::span(record.fields).subspan(field_count), IsBlankField))
+          break;
+        ++counts.first;
+        counts.second +=
+            std::ranges::all_of(record.fields,
+                                [](const CsvField& field) {
+                                  return field.is_quoted || field.text.find('"') == std::string::npos;
+                                })
+                ? 1
+                : 0;
+      }
+    } catch (const CsvSyntaxError&) {
+      return counts;
+    }
+    return counts;
+  }
+
+  void AssumeSchemaOrder() {
+    for (const ColumnDefinition& column : table_.columns) {
+      if (!file_.partition_values.contains(ConvertToLowerCase(column.name)))
+        layout_.field_names.push_back(NormalizeName(column.name));
+    }
+    const std::vector<std::string> separators = ListSeparators(file_.csv_format);
+    std::vector<std::pair<size_t, size_t>> counts;
+    counts.reserve(separators.size());
+    for (const std::string& separator : separators) counts.push_back(CountMatchingRecords(separator));
+    const size_t best = std::ranges::max_element(counts) - counts.begin();
+    layout_.separator = separators[best];
+    if (layout_.field_names.size() <= 1 || counts[best].first == 0) return;
+    for (size_t other = best + 1; other < separators.size(); ++other) {
+      const bool is_decimal_comma = separators[other] == file_.csv_format.decimal_separator;
+      if (counts[other] != counts[best] || is_decimal_comma) continue;
+      throw UserError(fmt::format(
+          "{}: the separator is ambiguous, because both {:?} and {:?} give {} fields; state --separator",
+          file_.path, separators[best], separators[other], layout_.field_names.size()));
+    }
+  }
+
+  // Takes the first line and separator that name the most columns, so that an error can list the missing one.
+  void FindHeader(const std::vector<Line>& lines) {
+    std::pair<size_t, size_t> best_counts;  // of the table's columns, and of all fields
+    for (const Line& line : lines) {
+      if (best_counts.first == table_.columns.size()) break;
+      for (const std::string& separator : ListSeparators(file_.csv_format)) {
+        CsvParser parser = MakeCsvParser(file_, separator, line.number);
+        std::string_view text = line.text;
+        const std::vector<CsvField> fields = ParseFields(parser, text);
+        std::vector<std::string> names;
+        names.reserve(fields.size());
+        for (const CsvField& field : fields) names.push_back(NormalizeName(field.text));
+        const size_t match_count = std::ranges::count_if(table_.columns, [&](const ColumnDefinition& column) {
+          return std::ranges::count(names, NormalizeName(column.name)) > 0;
+        });
+        if (match_count == 0 || std::pair(match_count, names.size()) <= best_counts) continue;
+        best_counts = {match_count, names.size()};
+        const std::string_view header = line.text.substr(0, line.text.size() - text.size());
+        layout_ = {.separator = separator,
+                   .field_names = std::move(names),
+                   .is_header_quoted = fields.front().is_quoted && fields.back().is_quoted,
+                   .is_header_padded = header.find(separator + ' ') != std::string::npos};
+        header_line_number_ = line.number;
+        data_ = {text, parser.GetNextLineNumber()};
+      }
+    }
+    if (best_counts.first > 0) return;
+    throw CsvSyntaxError(
+        fmt::format("{}: none of the first {} lines is a header that names a column of {}, such as {}; add a "
+                    "header, or state --no-header, --separator or --encoding",
+                    file_.path, kMaxTitleLineCount + 1, table_.name, table_.columns.at(0).name),
+        0);
+  }
+
+  // None if the record is malformed, as a title may be.
+  static std::vector<CsvField> ParseFields(CsvParser& parser, std::string_view& text) {
+    try {
+      return parser.ParseRecord(text).fields;
+    } catch (const CsvSyntaxError&) {
+      return {};
+    }
+  }
+
+  void MatchColumns() {
+    const std::vector<std::string>& names = layout_.field_names;
+    for (size_t index = 0; index < table_.columns.size(); ++index) {
+      const std::string& name = table_.columns[index].name;
+      const auto count = std::ranges::count(names, NormalizeName(name));
+      if (count == 0 && file_.partition_values.contains(ConvertToLowerCase(name)) && !names.empty()) continue;
+      if (count != 1) {
+        throw UserError(fmt::format("{}: line {}: column {} is {}; the file has the columns {:.1000}",
+                                    file_.path, header_line_number_, name,
+                                    count == 0 ? "missing" : "repeated", JoinSql(names)));
+      }
+      layout_.column_fields[index] = std::ranges::find(names, NormalizeName(name)) - names.begin();
+    }
+  }
+
+  // Sorting or concatenating files moves rows above the header.
+  void CheckTitle(const std::vector<Line>& lines) const {
+    uint64_t adjacent_line_number = header_line_number_;  // from there to the header, no line is empty
+    for (const Line& line : std::views::reverse(lines)) {
+      if (line.number >= header_line_number_) continue;
+      CsvParser parser = MakeCsvParser(file_, layout_.separator, line.number);
+      std::string_view text = line.text;
+      const std::vector<CsvField> fields = ParseFields(parser, text);
+      if (!fields.empty() && std::ranges::all_of(fields, IsBlankField)) continue;
+      if (line.number + 1 == adjacent_line_number) adjacent_line_number = line.number;
+      if (!LooksLikeRow(fields, line.number == adjacent_line_number)) continue;
+      throw UserError(fmt::format(
+          "{}: line {} looks like a row of {}, but is above the header on line {}; move the header above it, "
+          "or remove it if it is a title",
+          file_.path, line.number, table_.name, header_line_number_));
+    }
+  }
+
+  // The columns that are not text decide. If they are absent or NULL, a title has one value, or a blank line
+  // after it.
+  bool LooksLikeRow(const std::vector<CsvField>& fields, bool is_adjacent_to_header) const {
+    if (fields.size() < layout_.field_names.size()) return false;
+    const auto continues_sentence = [&](const CsvField& field) {
+      return !layout_.is_header_padded && !field.is_quoted && field.text.find_first_not_of(' ') == 1;
+    };
+    if (TrimSpaces(fields[0].text).ends_with(':') || fields[0].text.starts_with("sep=") ||
+        (layout_.separator == "," && fields.size() > 1 && continues_sentence(fields[1])))
+      return false;
+    size_t valid_count = 0;
+    size_t invalid_count = 0;
+    for (const auto& [column, field] : layout_.column_fields) {
+      const ColumnDefinition& definition = table_.columns[column];
+      const std::string_view text = TrimSpaces(fields[field].text);
+      if (text.empty() || text == file_.csv_format.null_text) {
+        invalid_count += definition.is_nullable ? 0 : 1;
+      } else if (definition.type.kind != TypeKind::kVarchar) {
+        ++(HasSpelling(text, definition.type) ? valid_count : invalid_count);
+      }
+    }
+    if (valid_count > 0 || invalid_count > 0) return valid_count > invalid_count;
+    const size_t value_count = fields.size() - std::ranges::count_if(fields, IsBlankField);
+    return is_adjacent_to_header && value_count >= std::min<size_t>(layout_.field_names.size(), 2);
+  }
+
+  // Disregards the precision and the scale, so that a row with an invalid value is no title.
+  bool HasSpelling(std::string_view text, const SqlType& type) const {
+    const SqlType& lenient_type = IsNumberType(type) ? kDoubleType : type;
+    std::vector<std::string> casts;
+    for (const Spelling& spelling : ListSpellings("value", lenient_type, file_.csv_format))
+      casts.push_back(fmt::format("TRY_CAST({} AS {})", spelling.canonical_text, lenient_type.name));
+    return !database_.GetConnection()
+                .QueryRows(fmt::format("FROM (SELECT {} AS value) WHERE coalesce({}) IS NOT NULL",
+                                       QuoteString(text), JoinSql(casts)))
+                .rows.empty();
+  }
+
+  TaskDatabase& database_;
+  const TableDefinition& table_;
+  const SourceFile& file_;
+  CsvLayout layout_;
+  uint64_t header_line_number_ = 0;
+  Line data_;  // the first line after the header
+};
+
+}  // namespace
+
+std::string NormalizeName(std::string_view name) {
+  std::string normalized = ConvertToLowerCase(std::string(TrimSpaces(name)));
+  std::ranges::replace(normalized, ' ', '_');
+  std::ranges::replace(normalized, '\n', '_');
+  std::erase(normalized, '\r');
+  return normalized;
+}
+
+CsvLayout FindCsvLayout(TaskDatabase& database, const TableDefinition& table, const SourceFile& file,
+                        std::string_view& text, uint64_t line_number) {
+  return LayoutFinder(database, table, file).FindLayout(text, line_number);
+}
+
+CsvParser MakeCsvParser(const SourceFile& file, const std::string& separator, uint64_t line_number) {
+  return {file.path, separator, file.csv_format.escape == "\\", line_number};
+}
+
+}  // namespace tercet

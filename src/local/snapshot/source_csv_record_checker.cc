@@ -1,0 +1,106 @@
+#include "local/snapshot/source_csv_record_checker.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+#include <span>
+
+#include "local/snapshot/source_csv_text.h"
+
+namespace tercet {
+namespace {
+
+constexpr std::string_view kDigits = "0123456789";
+constexpr size_t kThousandsGroupDigits = 3;
+
+}  // namespace
+
+CsvRecordChecker::CsvRecordChecker(const TableDefinition& table, const SourceFile& file,
+                                   const CsvLayout& layout)
+    : file_(file),
+      layout_(layout),
+      field_columns_(layout.field_names.size()),
+      field_names_(layout.field_names.begin(), layout.field_names.end()) {
+  for (const auto& [column, field] : layout.column_fields) field_columns_[field] = &table.columns[column];
+  field_names_.erase("");
+}
+
+void CsvRecordChecker::CheckRecord(const CsvRecord& record) {
+  const size_t field_count = record.fields.size();
+  if (field_count < field_columns_.size() ||
+      !std::ranges::all_of(
+          std::span(record.fields).subspan(field_columns_.size()),
+          [](const CsvField& field) { return TrimSpaces(field.text).empty(); }))
+    FailFieldCount(record.line_number, field_count);
+  if (IsHeader(record)) {
+    throw UserError(fmt::format("{}: line {} repeats the column names; remove it{}", file_.path,
+                                record.line_number,
+                                file_.csv_format.has_no_header ? ", or omit --no-header" : ""));
+  }
+  if (record_count_++ == 0) {
+    first_line_number_ = record.line_number;
+    first_field_count_ = field_count;
+  }
+  if (field_count > first_field_count_) FailFieldCount(record.line_number, field_count);
+  if (field_count < first_field_count_) FailFieldCount(first_line_number_, first_field_count_);
+  if (field_count > field_columns_.size() && !has_unsplit_record_)
+    has_unsplit_record_ = !MayHaveSplitValue(record);
+}
+
+// If a value was split, the empty surplus field is the record's last value.
+void CsvRecordChecker::CheckSurplusFields() const {
+  if (first_field_count_ <= field_columns_.size()) return;
+  const bool may_end_with_null = field_columns_.back() == nullptr || field_columns_.back()->is_nullable;
+  if (may_end_with_null && (!has_unsplit_record_ || record_count_ == 1))
+    FailFieldCount(first_line_number_, first_field_count_);
+}
+
+// A concatenated file may have its columns in another order. In a file of one field, its name can be a value.
+bool CsvRecordChecker::IsHeader(const CsvRecord& record) const {
+  const auto is_name = [&](size_t field) {
+    return field_names_.contains(NormalizeName(record.fields[field].text));
+  };
+  const auto fields = std::views::values(layout_.column_fields);
+  if (!std::ranges::all_of(fields, is_name)) return false;
+  std::set<std::string> names;
+  for (const CsvField& field : record.fields) names.insert(NormalizeName(field.text));
+  names.erase("");
+  if (names == field_names_) return names.size() > 1 || record.has_byte_order_mark;
+  return fields.size() > 1 && std::ranges::all_of(fields, [&](size_t field) {
+           return NormalizeName(record.fields[field].text) == layout_.field_names[field];
+         });
+}
+
+// Such as `Smith, John`, `1,234.50` or `12,5`.
+bool CsvRecordChecker::MayHaveSplitValue(const CsvRecord& record) const {
+  for (size_t field = 0; field + 1 < field_columns_.size(); ++field) {
+    const auto& [left, is_left_quoted] = record.fields[field];
+    const auto& [right, is_right_quoted] = record.fields[field + 1];
+    if (is_left_quoted || is_right_quoted || left.empty()) continue;
+    if (right.starts_with(' ')) return true;
+    if (layout_.separator != "," || left.find_first_not_of("+-( 0123456789.") != std::string_view::npos)
+      continue;
+    const size_t digit_count = std::min(right.find_first_not_of(kDigits), right.size());
+    const bool is_integer =
+        field_columns_[field] != nullptr && field_columns_[field]->type.kind == TypeKind::kInteger;
+    if (digit_count == kThousandsGroupDigits ||
+        (!is_integer && digit_count > 0 && digit_count == right.size()))
+      return true;
+  }
+  return false;
+}
+
+void CsvRecordChecker::FailFieldCount(uint64_t line_number, size_t field_count) const {
+  throw CsvSyntaxError(
+      fmt::format("{}: line {} has {} field{} separated by {:?}, but the {} has {}; {}", file_.path,
+                  line_number, field_count, field_count == 1 ? "" : "s", layout_.separator,
+                  file_.csv_format.has_no_header ? "table" : "header", field_columns_.size(),
+                  field_count > field_columns_.size()
+                      ? "quote each value that contains the separator, remove the surplus fields, or state "
+                        "another --separator"
+                      : "complete or remove the line, or quote each value that contains a line break"),
+      line_number);
+}
+
+}  // namespace tercet

@@ -1,0 +1,40 @@
+// Checks that the records below the header of a CSV file have its fields, and that none is another header.
+#pragma once
+
+#include <cstdint>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "local/snapshot/source_csv_layout.h"
+
+namespace tercet {
+
+// An unquoted separator inside a value shifts the later fields. So a surplus field is accepted only from an
+// exporter that ends every record with a separator.
+//
+// The arguments of the constructor must outlive the checker. Methods throw UserError naming the line.
+class CsvRecordChecker {
+ public:
+  CsvRecordChecker(const TableDefinition& table, const SourceFile& file, const CsvLayout& layout);
+
+  void CheckRecord(const CsvRecord& record);
+  // After the last record.
+  void CheckSurplusFields() const;
+
+ private:
+  bool IsHeader(const CsvRecord& record) const;
+  bool MayHaveSplitValue(const CsvRecord& record) const;
+  [[noreturn]] void FailFieldCount(uint64_t line_number, size_t field_count) const;
+
+  const SourceFile& file_;
+  const CsvLayout& layout_;
+  std::vector<const ColumnDefinition*> field_columns_;  // by field; null for one that the table lacks
+  std::set<std::string> field_names_;
+  uint64_t record_count_ = 0;
+  uint64_t first_line_number_ = 0;
+  size_t first_field_count_ = 0;
+  bool has_unsplit_record_ = false;  // among those with surplus fields
+};
+
+}  // namespace tercet
