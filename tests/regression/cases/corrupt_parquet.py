@@ -1,4 +1,4 @@
-"""A Parquet file with one changed bit is refused or loaded; it neither crashes a worker nor stalls the command."""
+"""A Parquet file with one changed bit is refused or loaded, without a crash or a stall."""
 
 import base64
 import zlib

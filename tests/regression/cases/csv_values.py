@@ -2,7 +2,6 @@
 
 from support import ALLOW_ROWS, Federation, check_rows, check_success, is_refusal
 
-
 NULL_TEXT_SCHEMA = "CREATE TABLE t (id INTEGER NOT NULL, code VARCHAR, amount INTEGER);"
 
 
@@ -71,7 +70,7 @@ def case_two_quoted_parts_in_one_field(federation: Federation) -> None:
 
 
 def case_nanoseconds_under_timestamp_format(federation: Federation) -> None:
-    """Nanoseconds that `--timestamp-format` reads with `%n` are refused, since a TIMESTAMP cannot hold them."""
+    """Nanoseconds that `--timestamp-format` reads with `%n` are refused."""
     value = "2027-01-08 10:00:00.123456789"
     check_values(
         federation, "TIMESTAMP", f"1,{value}\n", [value], "--timestamp-format", "%Y-%m-%d %H:%M:%S.%n"
