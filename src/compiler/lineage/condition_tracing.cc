@@ -27,7 +27,8 @@ void LineageTracer::TraceExistence(const PlanPtr& plan, const Join& join) {
     inner_scans.insert(source.origin.scan_id);
   for (const Source& outer : ListExactSources(TraceColumns(plan->inputs[0]))) {
     if (!graph_.IsReleasable(outer.origin) || !graph_.HasManyValues(outer.origin)) continue;
-    tested.merge(graph_.ListProtectedSources(links_.ListSeparatedSources(outer.origin.scan_id)));
+    tested.merge(graph_.ListProtectedSources(
+        links_.ListSeparatedSources(outer.origin.scan_id, /*counts_matches=*/false)));
   }
   for (const Source& source : tested) {
     if (!inner_scans.contains(source.origin.scan_id)) continue;

@@ -22,40 +22,54 @@ std::set<ColumnId> JoinLinks::ListConnectedScans(ColumnId scan_id) const {
   std::set<ColumnId> scans = {scan_id};
   for (size_t known_count = 0; std::exchange(known_count, scans.size()) < scans.size();) {
     for (const Link& link : links_) {
-      if (!Intersects(link.scans, scans)) continue;
+      const auto is_releasable = [&](const Source& source) { return graph_.IsReleasable(source.origin); };
+      if (!std::ranges::all_of(std::views::keys(link.operands), is_releasable)) continue;
+      std::set<ColumnId> tested;
       for (const Source& source : std::views::keys(link.operands)) {
-        if (graph_.IsReleasable(source.origin)) scans.insert(source.origin.scan_id);
+        if (graph_.HasManyValues(source.origin)) tested.insert(source.origin.scan_id);
       }
+      if (Intersects(tested, scans)) scans.merge(tested);
     }
   }
   return scans;
 }
 
-std::set<Source> JoinLinks::ListSeparatedSources(ColumnId scan_id) const {
+std::set<Source> JoinLinks::ListSeparatedSources(ColumnId scan_id, bool counts_matches) const {
   const std::set<ColumnId> scans = ListConnectedScans(scan_id);
-  std::set<Source> separated;
+  Sources equated;  // several tests can read the digits of one column
   std::map<Source, size_t> inequality_counts;
   for (const Link& link : links_) {
     if (!Intersects(link.scans, scans)) continue;
     for (const auto& [source, resolution] : link.operands) {
       if (!source.IsDirect() || graph_.IsReleasable(source.origin)) continue;
-      const bool is_row_identifier = graph_.IsRowIdentifier(source.origin);
-      if (!resolution.IsExact() &&
-          !(is_row_identifier && resolution.GetClasses().CountCombinations() > kFewValuesBound))
-        continue;
-      if (link.is_inequality && !is_row_identifier) {
+      if (!link.is_inequality || graph_.IsRowIdentifier(source.origin)) {
+        equated[source].Merge(resolution);
+      } else if (resolution.IsExact()) {
         ++inequality_counts[source];
-      } else {
-        separated.insert(source);
       }
     }
   }
-  // Beside an equality of keys, an inequality only filters the matches.
   const auto has_many_values = [&](const Source& source) { return graph_.HasManyValues(source.origin); };
+  std::set<Source> separated = ListExactSources(equated);
+  const double max_class_count = std::ranges::any_of(separated, has_many_values) ? 1 : kFewValuesBound;
+  for (const auto& [source, resolution] : equated) {
+    const ResultCounts& classes = resolution.GetClasses();
+    if ((graph_.IsRowIdentifier(source.origin) || classes.HasRemainder()) &&
+        classes.CountCombinations() > max_class_count)
+      separated.insert(source);
+  }
+  // A lookup by a declared key has one label per value of that key, whatever else is tested.
+  std::set<Source> keys = separated;
+  const auto is_protected = [&](const Source& source) { return graph_.IsProtected(source); };
+  std::erase_if(keys, is_protected);
+  if (graph_.ListScansWithUniqueKey(keys, /*requires_many_values=*/true).contains(scan_id) &&
+      std::ranges::none_of(graph_.AddEqualSources(keys, /*requires_many_values=*/true), is_protected))
+    return keys;
+  // Beside an equality of keys, an inequality only filters the matches.
   if (std::ranges::any_of(separated, has_many_values)) return separated;
   for (const auto& [source, count] : inequality_counts) {
     // The rows before each day are an ordinary report.
-    if (count > 1 || !graph_.IsTime(source.origin)) separated.insert(source);
+    if (count > 1 || (counts_matches && !graph_.IsTime(source.origin))) separated.insert(source);
   }
   return separated;
 }

@@ -22,7 +22,8 @@ class JoinLinks {
   void RecordTest(const Sources& operands, bool is_inequality);
 
   // The columns of hidden tables whose values a column of the releasable scan `scan_id` can tell apart.
-  std::set<Source> ListSeparatedSources(ColumnId scan_id) const;
+  // Without `counts_matches`, one inequality tells only an extreme.
+  std::set<Source> ListSeparatedSources(ColumnId scan_id, bool counts_matches = true) const;
   // The protected columns, other than times, that an inequality compares with many constant or releasable
   // values, so that the number of matches gives their value.
   std::set<Source> ListSourcesWithThresholds() const;
@@ -37,7 +38,7 @@ class JoinLinks {
     bool is_inequality = false;
   };
 
-  // `scan_id`, and the releasable scans that links connect with it through releasable scans.
+  // `scan_id`, and the releasable scans that tests of releasable columns with many values connect with it.
   std::set<ColumnId> ListConnectedScans(ColumnId scan_id) const;
 
   const SourceGraph& graph_;

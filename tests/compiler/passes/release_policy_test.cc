@@ -402,6 +402,8 @@ TEST(ReleasePolicyTest, RefusesGroupsByLabelsOfHiddenValues) {
            "SELECT sum(interest_rate) FROM loans, range(5000) WHERE loan_id = range GROUP BY range // 100, "
            "range % 100",
            "SELECT count(*) FROM loans, range(5000) WHERE days_past_due <= range GROUP BY range",
+           ("SELECT sum(interest_rate) FROM loans, range(5000) WHERE days_past_due // 100 = range // 100 AND "
+            "days_past_due % 100 = range % 100 GROUP BY range"),
            "SELECT sum(interest_rate) FROM loans, " + labels + " WHERE days_past_due < id GROUP BY label",
            "SELECT sum(interest_rate) FROM loans, counterparties c WHERE loan_id::VARCHAR = "
            "c.counterparty_id GROUP BY sector, country",
@@ -418,6 +420,21 @@ TEST(ReleasePolicyTest, RefusesGroupsByLabelsOfHiddenValues) {
            "SELECT day, sum(outstanding_amount) FROM loans, range(DATE '2020-01-01', DATE '2026-01-01', "
            "INTERVAL 1 DAY) "
            "days(day) WHERE origination_date <= day AND maturity_date > day GROUP BY day",
+       }) {
+    EXPECT_EQ(GetRefusal(sql), "") << sql;
+  }
+}
+
+TEST(ReleasePolicyTest, AcceptsLabelsThatATestOnlyFilters) {
+  for (const char* sql : {
+           ("SELECT parent_id, count(*) FILTER (parent_id <> maturity_date::VARCHAR), max(interest_rate) "
+            "FROM loans "
+            "JOIN counterparties USING (counterparty_id) GROUP BY parent_id"),
+           ("SELECT upper(c.counterparty_id), sum(outstanding_amount) FROM loans JOIN counterparties c USING "
+            "(counterparty_id) JOIN range(5000) ON range = days_past_due WHERE outstanding_amount * range > "
+            "parent_id::BIGINT GROUP BY 1"),
+           "SELECT sector FROM counterparties WHERE parent_id::BIGINT > ALL (SELECT days_past_due FROM "
+           "loans)",
        }) {
     EXPECT_EQ(GetRefusal(sql), "") << sql;
   }
