@@ -33,6 +33,18 @@ def test_plan_costs_are_recorded(tercet):
     assert actual.splitlines() == plan_costs.PLAN_COSTS_PATH.read_text().splitlines()
 
 
+@pytest.mark.xfail(
+    reason="bug_140: default sizes pad these nights too much", raises=AssertionError, strict=True
+)
+@pytest.mark.parametrize("night", ["insurance", "payments"])
+def test_night_fits_two_hours_with_default_sizes(tercet, night):
+    """4 TB take 90 minutes on the default network."""
+    lines = plan_costs.plan_night(tercet.executable, night, "hybrid", "tables").splitlines()
+
+    assert [line for line in lines if ",refused," in line] == []
+    assert int(lines[-1].split(",")[4]) <= 4_000_000_000_000
+
+
 def test_rewrites_of_a_report_plan_equal_bytes(tercet, tmp_path):
     arguments = phrasings.parse_arguments(["--query=q11", f"--executable={tercet.executable}"])
     ratios = phrasings.compare_phrasings(arguments, tmp_path)

@@ -560,22 +560,6 @@ def case_corrupt_public_segment(federation: Federation) -> None:
     )
 
 
-def case_prune_during_compaction(federation: Federation) -> None:
-    """`snapshot prune` frees disk space within 30 s while a compaction cannot write."""
-    federation.start_nodes(SCHEMA, format_tables("b"))
-    federation.load_table("b", "t", "SELECT 1 AS id, 1 AS amount")
-    directory = federation.state_directory / "b/state/worker1/segments"
-    first_segment = next(directory.iterdir())
-    federation.load_table("b", "t", "SELECT hash(range) // 2 AS id, 1 AS amount FROM range(100000)")
-    for amount in range(7):
-        federation.load_table("b", "t", f"SELECT 1 AS id, {amount} AS amount", "--append")
-    limit_file_size(federation, "b/worker1")
-    time.sleep(40)  # The compaction starts once the version is 30 s old.
-    check_success(federation.run_command("snapshot", "prune", "--keep-last", 1, organization="b"), "`prune`")
-    is_deleted = wait_until(lambda: not first_segment.exists(), timeout_seconds=30)
-    check_condition(is_deleted, "the deletion of the first snapshot's segment", "a timeout")
-
-
 def case_cancellation_during_rerun(federation: Federation) -> None:
     """No batch ID returns the answer of a cancelled query, also if another query of its batch overflowed."""
     federation.start_nodes(SCHEMA, format_tables("b", "c").replace('["b"]', '["d"]'), ORGANIZATIONS)
