@@ -4,7 +4,7 @@
 
 **Cause.** The workers' policies were checked once, at the request, and a job carried no policy hash.
 
-**Fix.** Snapshot jobs, those of a compaction included, and inspections carry the coordinator's policy hash. A worker with another one refuses them until it has restarted.
+**Fix.** Snapshot jobs, those of a compaction included, size measurements and inspections carry the coordinator's policy hash. A worker with another one refuses them until it has restarted.
 
 **Tests.** `stale_worker_policy.worker_with_previous_policy_during_delivery`, `StorageFaultTest.AWorkerRefusesAFileOfAnotherPolicy`.
 

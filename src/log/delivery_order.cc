@@ -40,6 +40,13 @@ std::optional<uint64_t> DeliveryOrder::FindVersionForDate(const std::string& bus
   return undated_version;
 }
 
+std::optional<uint64_t> DeliveryOrder::FindPredecessor(const std::string& business_date) const {
+  const auto successor = positions_.upper_bound({business_date, UINT64_MAX});
+  if (successor == positions_.begin()) return std::nullopt;
+  const uint64_t version = std::prev(successor)->second;
+  return deliveries_.at(version).is_pruned ? std::nullopt : std::optional(version);
+}
+
 std::vector<uint64_t> DeliveryOrder::ListSuccessors(uint64_t version) const {
   std::vector<uint64_t> versions;
   for (auto position = positions_.upper_bound({deliveries_.at(version).sort_date, version});

@@ -128,6 +128,11 @@ class LogState {
   // Throws UserError unless each version exists, is not dropped, and has its table, owner and policy.
   void CheckVersions(const SnapshotVersions& versions, const std::string& policy_hash) const;
 
+  // Requires that the table part has had a snapshot.
+  const DeliveryOrder& GetDeliveryOrder(const std::string& table, const std::string& owner) const {
+    return delivery_orders_.at({table, owner});
+  }
+
   const SizeRecords& GetSizeRecords() const { return size_records_; }
   const Approvals& GetApprovals() const { return approvals_; }
   // The owners of the private tables that `query` reads.

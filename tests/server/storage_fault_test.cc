@@ -191,6 +191,23 @@ TEST_F(DeliveryDateTest, ACorrectionThatLaterDatesWouldLackIsRefused) {
   EXPECT_EQ(AddRow(3, 8).total_row_count, 1);
 }
 
+TEST_F(DeliveryDateTest, AnAppendOfAnEarlierReleaseIsRecognizedByItsFiles) {
+  AddRow(1, 1);
+  AddRow(2, 10, {.is_append = true});
+  deployment_.StopNode("south/coordinator");
+  ChecksummedStore lists(deployment_.GetStateDirectory("south/coordinator") / "segment_lists");
+  for (const std::string& list_id : lists.ListKeys()) {
+    nlohmann::json document = nlohmann::json::parse(lists.ReadValue(list_id).value_or(""));
+    Snapshot snapshot = ParseSnapshot(document.at("snapshot").get<std::string>());
+    snapshot.append_count = 0;  // as after an append that rewrote all rows
+    document["snapshot"] = SerializeSnapshot(snapshot);
+    document.erase("history");
+    lists.WriteValue(list_id, document.dump());
+  }
+  deployment_.StartNode("south/coordinator");
+  EXPECT_THAT([&] { AddRow(1, 2); }, ThrowsMessage<UserError>(HasSubstr("--replace COLUMN=2026-12-01")));
+}
+
 TEST_F(DeliveryDateTest, ASecondAppendForOneDateNeedsAnOptionAndAGapGivesAWarning) {
   AddRow(1, 1);
   EXPECT_THAT(AddRow(2, 10, {.is_append = true}).warnings, IsEmpty());

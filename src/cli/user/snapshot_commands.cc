@@ -78,16 +78,27 @@ std::string FormatManifest(const TableDefinition& table, const Manifest& manifes
   return FormatTextTable(bounds);
 }
 
-// The log refuses the drop if a batch has pinned the snapshot since it was listed.
+// Returns false if the log refuses the drop because a batch has pinned the snapshot since it was listed.
+bool PruneUnlessPinned(Client& client, uint64_t version) {
+  try {
+    client.PruneSnapshot(version);
+    return true;
+  } catch (const UserError&) {
+    const std::vector<SnapshotInfo> snapshots = client.ListSnapshots();
+    const auto snapshot = std::ranges::find(snapshots, version, &SnapshotInfo::version);
+    if (snapshot == snapshots.end() || !snapshot->is_pinned) throw;
+    return false;
+  }
+}
+
 void PruneSnapshots(Client& client, const std::string& table, const RetentionRule& rule, bool is_dry_run) {
   for (const SnapshotInfo& snapshot : ListExpiredSnapshots(client.ListSnapshots(), client.GetOrganization(),
                                                            table, rule, std::time(nullptr))) {
     const std::string name = fmt::format("snapshot {} of {}", snapshot.version, snapshot.table);
-    if (snapshot.is_pinned) {
+    if (snapshot.is_pinned || (!is_dry_run && !PruneUnlessPinned(client, snapshot.version))) {
       std::cout << fmt::format("kept {}: an unfinished batch or an approval pins it\n", name);
       continue;
     }
-    if (!is_dry_run) client.PruneSnapshot(snapshot.version);
     std::cout << fmt::format("{} {}\n", is_dry_run ? "would drop" : "dropped", name);
   }
 }
@@ -142,6 +153,7 @@ std::vector<AddSnapshotRequest> MakeAddRequests(const AddOptions& options, const
 }
 
 void RunAdd(const AddOptions& options) {
+  const auto start_time = std::chrono::steady_clock::now();
   if (options.table_directories.empty() && options.request.table.empty())
     throw CLI::RequiredError("table or --all");
   if (options.table_directories.empty() && options.paths.empty() && !options.is_empty) {
@@ -150,7 +162,7 @@ void RunAdd(const AddOptions& options) {
   if (!options.request.business_date.empty()) ParseIsoDate(options.request.business_date);
   const std::unique_ptr<Client> client = options.client.MakeClient();
   const std::vector<AddSnapshotRequest> requests = MakeAddRequests(options, *client);
-  const std::vector<AddedSnapshot> added = client->AddSnapshots(requests);
+  const std::vector<AddedSnapshot> added = client->AddSnapshots(requests, start_time);
   for (size_t index = 0; index < added.size(); ++index)
     PrintAddedSnapshot(client->GetFederation(), requests[index], added[index]);
   if (!options.retention || options.request.is_dry_run) return;

@@ -19,9 +19,10 @@ struct SizeJobParameters {
   std::string owner;
   std::map<std::string, std::string> snapshots;  // SerializeSnapshot, by table
   size_t worker_count = 1;
+  std::string policy_hash;  // under which the snapshots and statistics are to be read
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SizeJobParameters, catalog, queries, statistic_ids, owner, snapshots,
-                                   worker_count)
+                                   worker_count, policy_hash)
 
 // The job's counts are parallel to `parameters.statistic_ids`.
 std::shared_ptr<const SizeJob> MakeSizeJob(const Federation& federation, const SizeJobParameters& parameters);

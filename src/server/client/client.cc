@@ -129,7 +129,8 @@ void Client::WaitUntilReady(size_t worker_count) {
 
 AddedSnapshot Client::AddSnapshot(const AddSnapshotRequest& request) { return AddSnapshots({request}).at(0); }
 
-std::vector<AddedSnapshot> Client::AddSnapshots(const std::vector<AddSnapshotRequest>& requests) {
+std::vector<AddedSnapshot> Client::AddSnapshots(const std::vector<AddSnapshotRequest>& requests,
+                                                Clock::time_point start_time) {
   std::vector<SnapshotImport> imports;
   for (const AddSnapshotRequest& request : requests) {
     const TableDefinition& table =
@@ -138,7 +139,8 @@ std::vector<AddedSnapshot> Client::AddSnapshots(const std::vector<AddSnapshotReq
     imports.back().table = table.name;
     imports.back().table_layout = DescribeTableLayout(table);
   }
-  SnapshotDelivery delivery(state_->transport, state_->coordinator, std::move(imports), state_->timeout);
+  SnapshotDelivery delivery(state_->transport, state_->coordinator, std::move(imports), state_->timeout,
+                            start_time);
   std::vector<AddedSnapshot> snapshots = state_->RetryCall([&] { return delivery.RunAttempt(); });
   if (!requests.empty() && !requests.front().is_dry_run) state_->WaitForSizeBounds();
   return snapshots;

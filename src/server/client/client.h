@@ -31,8 +31,11 @@ class Client {
   // Returns once the snapshot is stored on its replicas and its manifest is committed. A failure stores
   // nothing.
   AddedSnapshot AddSnapshot(const AddSnapshotRequest& request);
-  // Adds the snapshots of all `requests`, whose tables must be distinct, or none of them.
-  std::vector<AddedSnapshot> AddSnapshots(const std::vector<AddSnapshotRequest>& requests);
+  // Adds the snapshots of all `requests`, whose tables must be distinct, or none of them. They never replace
+  // those of a command that started after `start_time`.
+  std::vector<AddedSnapshot> AddSnapshots(
+      const std::vector<AddSnapshotRequest>& requests,
+      std::chrono::steady_clock::time_point start_time = std::chrono::steady_clock::now());
   std::vector<SnapshotInfo> ListSnapshots(bool includes_dropped = false);
   void DropSnapshot(uint64_t version);
   // Deliveries, batches and `doctor` no longer wait for this stopped worker.

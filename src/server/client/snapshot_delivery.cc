@@ -11,14 +11,19 @@
 namespace tercet {
 
 SnapshotDelivery::SnapshotDelivery(Transport& transport, Endpoint coordinator,
-                                   std::vector<SnapshotImport> imports, std::chrono::milliseconds timeout)
+                                   std::vector<SnapshotImport> imports, std::chrono::milliseconds timeout,
+                                   std::chrono::steady_clock::time_point start_time)
     : transport_(transport),
       coordinator_(std::move(coordinator)),
       imports_(std::move(imports)),
-      timeout_(timeout) {
+      timeout_(timeout),
+      start_time_(start_time) {
   for (const SnapshotImport& entry : imports_) {
     for (const std::string& path : entry.files) file_versions_[path] = GetFileVersion(path);
   }
+  if (std::ranges::all_of(imports_,
+                          [](const SnapshotImport& entry) { return entry.worker_patterns.empty(); }))
+    listing_.emplace();
 }
 
 template <typename RequestBody, typename ResponseBody>

@@ -15,9 +15,9 @@ namespace tercet {
 // Not thread-safe.
 class SnapshotDelivery {
  public:
-  // `timeout` limits each period without progress.
+  // `timeout` limits each period without progress. The command started at `start_time`.
   SnapshotDelivery(Transport& transport, Endpoint coordinator, std::vector<SnapshotImport> imports,
-                   std::chrono::milliseconds timeout);
+                   std::chrono::milliseconds timeout, std::chrono::steady_clock::time_point start_time);
 
   // Uploads the files and has the coordinator add them. Repeat it after an EnvironmentError other than a
   // StallError. The result is parallel to `imports`.
@@ -34,7 +34,7 @@ class SnapshotDelivery {
   const Endpoint coordinator_;
   const std::vector<SnapshotImport> imports_;
   const std::chrono::milliseconds timeout_;
-  const std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
+  const std::chrono::steady_clock::time_point start_time_;
   std::map<std::string, std::string> file_versions_;  // by local path
   std::optional<uint64_t> start_index_;
   std::optional<SourceListing> listing_;

@@ -30,7 +30,8 @@ DeliveryCommitter::DeliveryCommitter(const CoordinatorContext& context, Snapshot
       replicas_(replicas),
       tracker_(tracker),
       request_(request),
-      attempt_index_(context.log.GetIndex()) {}
+      attempt_index_(context.log.GetIndex()),
+      base_versions_(SelectVersions(context)) {}
 
 bool DeliveryCommitter::IsConflict(const SnapshotImport& entry, const LoggedSnapshot& snapshot) const {
   const SnapshotRecord& record = *snapshot.record;
@@ -38,13 +39,31 @@ bool DeliveryCommitter::IsConflict(const SnapshotImport& entry, const LoggedSnap
   const std::string request_id = record.snapshot_id.substr(0, record.snapshot_id.rfind('.'));
   if (request_id == entry.request_id) return true;
   if (entry.KeepsRows() && snapshot.log_index > attempt_index_) return true;
-  // An append removes no row of its base, and a full load none of another date.
-  if (entry.is_append || (!entry.KeepsRows() && !entry.business_date.empty() &&
-                          !record.business_date.empty() && entry.business_date != record.business_date))
+  // A full load replaces no row of another date.
+  if (!entry.KeepsRows() && !entry.business_date.empty() && !record.business_date.empty() &&
+      entry.business_date != record.business_date)
     return false;
-  const auto start_time = tracker_.FindStartTime(request_id);
-  return start_time ? start_time > tracker_.FindStartTime(entry.request_id)
-                    : snapshot.log_index > request_.start_index;
+  const DeliveryTracker::Clock::time_point start_time =
+      tracker_.FindCommand(entry.request_id).value().start_time;
+  if (const std::optional<DeliveryTracker::Command> other = tracker_.FindCommand(request_id))
+    return other->start_time > start_time && !(entry.is_append && other->is_append);
+  // An earlier process added it. `start_index` is too high if the command began during an outage.
+  const auto age = std::chrono::floor<std::chrono::seconds>(DeliveryTracker::Clock::now() - start_time);
+  return snapshot.log_index > request_.start_index || snapshot.unix_time > std::time(nullptr) - age.count();
+}
+
+// A list of an earlier release does not show an append that rewrote all rows, but it names the files.
+DeliveryHistory DeliveryCommitter::LoadHistory(const LoggedSnapshot& latest, const std::string& date) const {
+  StoredList list = replicas_.LoadList(latest);
+  if (!list.is_history_inferred || list.history.keeps_rows) return list.history;
+  const std::optional<LoggedSnapshot> corrected =
+      FindPrecedingSnapshot(context_, latest.record->table, latest.owner, date);
+  if (!corrected || replicas_.GetHealth().lost_snapshot_ids.contains(corrected->record->snapshot_id))
+    return list.history;
+  const std::set<uint64_t> hashes = replicas_.LoadList(*corrected).snapshot.source_hashes;
+  list.history.keeps_rows = !hashes.empty() && hashes != list.snapshot.source_hashes &&
+                            std::ranges::includes(list.snapshot.source_hashes, hashes);
+  return list.history;
 }
 
 void DeliveryCommitter::CheckPosition() const {
@@ -57,13 +76,21 @@ void DeliveryCommitter::CheckPosition() const {
             entry.table));
       }
     });
+    if (const std::optional<uint64_t> base = FindVersion(base_versions_, entry.table, context_.organization);
+        entry.KeepsRows() && !entry.is_dry_run && base &&
+        base != FindVersion(SelectVersions(context_), entry.table, context_.organization)) {
+      throw UserError(
+          fmt::format("snapshot {} of table {}, whose rows this one would keep, is no longer the latest; "
+                      "repeat the command",
+                      *base, entry.table));
+    }
     const std::optional<LoggedSnapshot> latest =
         FindLatestSnapshot(context_, entry.table, context_.organization);
     if (!latest || latest->record->IsPublic() || entry.business_date.empty() ||
-        entry.business_date >= latest->record->business_date ||
         replicas_.GetHealth().lost_snapshot_ids.contains(latest->record->snapshot_id))
       continue;
-    CheckEarlierDate(entry, latest->record->business_date, replicas_.LoadList(*latest).history);
+    if (const std::string latest_date = GetSortDate(context_, *latest); entry.business_date < latest_date)
+      CheckEarlierDate(entry, latest_date, LoadHistory(*latest, entry.business_date));
   }
 }
 

@@ -13,7 +13,7 @@ class DeliveryCommitter {
                     const DeliveryTracker& tracker, const DeliveryRequest& request);
 
   // Throws UserError if the delivery would override one whose command started later, if a base has been
-  // replaced, if an earlier attempt has committed, or if later dates would lack its rows.
+  // replaced or dropped, if an earlier attempt has committed, or if later dates would lack its rows.
   void CheckPosition() const;
   // Commits once the client has shown that it still waits, provided that CheckPosition holds up to the
   // delivery's own entry. After an EnvironmentError it may still commit, unless one of its tables gets
@@ -22,12 +22,15 @@ class DeliveryCommitter {
 
  private:
   bool IsConflict(const SnapshotImport& entry, const LoggedSnapshot& snapshot) const;
+  // Of the table's `latest` snapshot, for the check of a delivery for the earlier `date`.
+  DeliveryHistory LoadHistory(const LoggedSnapshot& latest, const std::string& date) const;
 
   const CoordinatorContext& context_;
   SnapshotReplicas& replicas_;
   const DeliveryTracker& tracker_;
   const DeliveryRequest& request_;
-  const uint64_t attempt_index_;  // the log's length at the construction
+  const uint64_t attempt_index_;          // the log's length at the construction
+  const SnapshotVersions base_versions_;  // the latest ones at that time
 };
 
 }  // namespace tercet

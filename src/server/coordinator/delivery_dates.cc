@@ -5,7 +5,48 @@
 #include <algorithm>
 #include <utility>
 
+#include "server/coordinator/logged_catalog.h"
+
 namespace tercet {
+
+std::string GetSortDate(const CoordinatorContext& context, const LoggedSnapshot& snapshot) {
+  return context.log.ReadState([&](const LogState& state) {
+    const uint64_t version = state.FindSnapshotVersion(snapshot.owner, snapshot.record->snapshot_id).value();
+    if (state.GetSnapshots().at(version).is_dropped) return snapshot.record->business_date;
+    return state.GetDeliveryOrder(snapshot.record->table, snapshot.owner).GetSortDate(version);
+  });
+}
+
+std::optional<LoggedSnapshot> FindPrecedingSnapshot(const CoordinatorContext& context,
+                                                    const std::string& table, const std::string& owner,
+                                                    const std::string& business_date) {
+  std::optional<LoggedSnapshot> latest = FindLatestSnapshot(context, table, owner);
+  if (!latest || business_date.empty()) return latest;
+  return context.log.ReadState([&](const LogState& state) {
+    const std::optional<uint64_t> version =
+        state.GetDeliveryOrder(table, owner).FindPredecessor(business_date);
+    if (!version) return *latest;
+    const LoggedSnapshot& snapshot = state.GetSnapshots().at(*version);
+    const bool is_usable = snapshot.policy_hashes.contains(context.federation.policy_hash) &&
+                           IsValidSnapshot(context.federation, snapshot);
+    return is_usable ? snapshot : *latest;
+  });
+}
+
+std::optional<LoggedSnapshot> FindDomainSnapshot(const CoordinatorContext& context,
+                                                 const TableDefinition& table,
+                                                 const std::string& business_date) {
+  if (const auto version =
+          FindVersion(SelectVersions(context, {}, business_date), table.name, table.publisher)) {
+    LoggedSnapshot snapshot =
+        context.log.ReadState([&](const LogState& state) { return state.GetSnapshots().at(*version); });
+    const std::string& date = snapshot.record->business_date;
+    if (!business_date.empty() && !date.empty() &&
+        std::cmp_less_equal(ParseIsoDate(business_date) - ParseIsoDate(date), table.max_age_days))
+      return snapshot;
+  }
+  return FindPrecedingSnapshot(context, table.name, table.publisher, business_date);
+}
 
 void CheckEarlierDate(const SnapshotImport& request, const std::string& latest_date,
                       const DeliveryHistory& latest_history) {
@@ -53,7 +94,7 @@ std::vector<std::string> CheckAppendedDate(const SnapshotImport& request, const 
 DeliveryHistory ExtendHistory(const SnapshotImport& request, DeliveryHistory latest_history) {
   if (!request.KeepsRows()) return {.full_load_date = request.business_date};
   latest_history.keeps_rows = true;
-  if (request.is_append) latest_history.append_date = request.business_date;
+  if (request.is_append && !request.business_date.empty()) latest_history.append_date = request.business_date;
   return latest_history;
 }
 

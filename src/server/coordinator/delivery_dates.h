@@ -9,8 +9,23 @@
 
 namespace tercet {
 
-// `latest_date` and `latest_history` are those of the table's latest snapshot. Throws UserError if `request`
-// is for an earlier date and keeps rows, or replaces rows that the latest snapshot has kept.
+// The date under which `snapshot` is ordered: its own, or the latest one that it follows. May be empty.
+std::string GetSortDate(const CoordinatorContext& context, const LoggedSnapshot& snapshot);
+
+// The usable snapshot of one table part that a delivery for `business_date` would follow. It is the latest
+// one if the date is empty, or if there is no such snapshot.
+std::optional<LoggedSnapshot> FindPrecedingSnapshot(const CoordinatorContext& context,
+                                                    const std::string& table, const std::string& owner,
+                                                    const std::string& business_date);
+
+// The snapshot of a public table that a batch for `business_date` reads, or else FindPrecedingSnapshot.
+std::optional<LoggedSnapshot> FindDomainSnapshot(const CoordinatorContext& context,
+                                                 const TableDefinition& table,
+                                                 const std::string& business_date);
+
+// `latest_date` is the sort date of the table's latest snapshot, and `latest_history` its history. Throws
+// UserError if `request` is for an earlier date and keeps rows, or replaces rows that the latest snapshot has
+// kept.
 void CheckEarlierDate(const SnapshotImport& request, const std::string& latest_date,
                       const DeliveryHistory& latest_history);
 

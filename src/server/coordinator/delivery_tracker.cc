@@ -22,7 +22,8 @@ DeliveryTracker::Attempt::Attempt(DeliveryTracker& tracker, const DeliveryReques
   for (const SnapshotImport& entry : request.imports) {
     // A message's delay makes its estimate too late.
     Clock::time_point& known_time =
-        tracker_.start_times_.try_emplace(entry.request_id, start_time).first->second;
+        tracker_.commands_.try_emplace(entry.request_id, start_time, entry.is_append)
+            .first->second.start_time;
     known_time = std::min(known_time, start_time);
   }
   if (!tracker_.attempts_.emplace(attempt_id_, this).second) throw UserError("the attempt ID is in use");
@@ -64,12 +65,11 @@ void DeliveryTracker::RenewAttempt(const std::string& attempt_id) {
   });
 }
 
-std::optional<DeliveryTracker::Clock::time_point> DeliveryTracker::FindStartTime(
-    const std::string& request_id) const {
+std::optional<DeliveryTracker::Command> DeliveryTracker::FindCommand(const std::string& request_id) const {
   const std::scoped_lock lock(mutex_);
-  const auto start_time = start_times_.find(request_id);
-  if (start_time == start_times_.end()) return std::nullopt;
-  return start_time->second;
+  const auto command = commands_.find(request_id);
+  if (command == commands_.end()) return std::nullopt;
+  return command->second;
 }
 
 }  // namespace tercet

@@ -19,6 +19,12 @@ class DeliveryTracker {
  public:
   using Clock = std::chrono::steady_clock;
 
+  // One table of a command.
+  struct Command {
+    Clock::time_point start_time;
+    bool is_append = false;
+  };
+
   // One call of kAddSnapshots. It is stopped once its client no longer renews it.
   class Attempt {
    public:
@@ -52,15 +58,15 @@ class DeliveryTracker {
 
   // A long poll: it returns after a second, or once the attempt needs the next renewal.
   void RenewAttempt(const std::string& attempt_id);
-  // When the command with this SnapshotImport::request_id started, if this process has had an attempt of it.
-  std::optional<Clock::time_point> FindStartTime(const std::string& request_id) const;
+  // By SnapshotImport::request_id; std::nullopt unless this process has had an attempt of it.
+  std::optional<Command> FindCommand(const std::string& request_id) const;
 
  private:
   const std::stop_token stop_token_;
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;
-  std::map<std::string, Attempt*> attempts_;              // by attempt ID
-  std::map<std::string, Clock::time_point> start_times_;  // by request ID
+  std::map<std::string, Attempt*> attempts_;  // by attempt ID
+  std::map<std::string, Command> commands_;   // by request ID
 };
 
 }  // namespace tercet

@@ -6,6 +6,7 @@
 
 #include "server/answers/value_text.h"
 #include "server/coordinator/carry_over.h"
+#include "server/coordinator/delivery_dates.h"
 #include "server/coordinator/logged_catalog.h"
 
 namespace tercet {
@@ -27,15 +28,6 @@ std::optional<std::set<SqlValue>> ListColumnValues(const SnapshotRecord& record,
 
 }  // namespace
 
-std::optional<LoggedSnapshot> FindSnapshotForDate(const CoordinatorContext& context, const std::string& table,
-                                                  const std::string& owner,
-                                                  const std::string& business_date) {
-  const std::optional<uint64_t> version =
-      FindVersion(SelectVersions(context, {}, business_date), table, owner);
-  if (!version) return FindLatestSnapshot(context, table, owner);
-  return context.log.ReadState([&](const LogState& state) { return state.GetSnapshots().at(*version); });
-}
-
 CatalogContent LoadDomainTables(const CoordinatorContext& context, SnapshotReplicas& replicas,
                                 StorageReservation& reservation,
                                 const std::vector<SnapshotRecord>& pending_records,
@@ -50,12 +42,12 @@ CatalogContent LoadDomainTables(const CoordinatorContext& context, SnapshotRepli
   for (const ColumnDefinition& column : context.federation.tables.at(request.table).columns) {
     if (!column.domain_source || column.domain_source->table == request.table) continue;
     const std::string& table = column.domain_source->table;
-    const std::string& publisher = context.federation.tables.at(table).publisher;
     const std::set<std::string> awaited_names = ListAwaitedCoordinators(context, {table});
     if (const auto record = std::ranges::find(pending_records, table, &SnapshotRecord::table);
         record != pending_records.end()) {
       add_table(*record);
-    } else if (const auto snapshot = FindSnapshotForDate(context, table, publisher, business_date)) {
+    } else if (const auto snapshot =
+                   FindDomainSnapshot(context, context.federation.tables.at(table), business_date)) {
       add_table(*snapshot->record);
       if (snapshot->record->public_segments) replicas.RequireSegments(context, *snapshot, reservation);
     } else if (!awaited_names.empty()) {

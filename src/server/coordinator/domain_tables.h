@@ -5,11 +5,6 @@
 
 namespace tercet {
 
-// The snapshot of one table part that a batch for `business_date` would read. It is the latest one if the
-// date is empty or precedes all deliveries.
-std::optional<LoggedSnapshot> FindSnapshotForDate(const CoordinatorContext& context, const std::string& table,
-                                                  const std::string& owner, const std::string& business_date);
-
 // Returns a catalog with just those tables, as of `business_date`, and sets `request.domain_tables`. A record
 // of `pending_records` replaces the logged snapshot of its table. Copies the segments of large ones to this
 // organization's workers, and reserves them.

@@ -77,6 +77,7 @@ void SegmentLists::RepairList(const std::string& list_id, const std::vector<Work
 StoredList SegmentLists::LoadList(const std::string& list_id) const {
   const nlohmann::json document = nlohmann::json::parse(ReadListText(list_id));
   StoredList list{.snapshot = ParseSnapshot(document.at("snapshot").get<std::string>()),
+                  .is_history_inferred = !document.contains("history"),
                   .worker_names = document.at("workers")};
   list.history = document.value("history", DeliveryHistory{.keeps_rows = list.snapshot.append_count > 0});
   return list;

@@ -26,6 +26,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DeliveryHistory, keeps_rows, full_load_date, 
 struct StoredList {
   Snapshot snapshot;
   DeliveryHistory history;
+  bool is_history_inferred = false;    // the list is of a release that stored none
   std::set<std::string> worker_names;  // of the workers that were known when it was stored
 };
 

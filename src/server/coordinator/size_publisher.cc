@@ -20,6 +20,8 @@ namespace {
 
 constexpr int64_t kMeasurementTimeoutSeconds = 1800;
 constexpr std::chrono::milliseconds kWatchdogInterval{200};
+// `snapshot add` and `approve` wait for the measurement, which the background loop repeats.
+constexpr std::chrono::seconds kStallTimeout{10};
 
 // The newest snapshots in the entries up to `log_index` of all table parts but this organization's private
 // ones. The log keeps the metadata of dropped snapshots too.
@@ -136,7 +138,8 @@ std::vector<std::optional<uint64_t>> SizePublisher::RunJob(const CatalogContent&
   const std::map<uint64_t, LoggedSnapshot> snapshots = ListReadableSnapshots();
   SizeJobParameters parameters{.catalog = content,
                                .owner = context_.organization,
-                               .worker_count = std::max<size_t>(context_.ListLiveWorkers().size(), 1)};
+                               .worker_count = std::max<size_t>(context_.ListLiveWorkers().size(), 1),
+                               .policy_hash = context_.federation.policy_hash};
   std::map<uint64_t, std::string> list_ids;  // by version
   for (const OwnStatistic& statistic : statistics) {
     parameters.statistic_ids.push_back(statistic.id);
@@ -151,11 +154,12 @@ std::vector<std::optional<uint64_t>> SizePublisher::RunJob(const CatalogContent&
     }
   }
   const std::shared_ptr<const SizeJob> job = MakeSizeJob(context_.federation, parameters);
-  const LocalJobRequest request{.job_id = "sizes." + EncodeHex(GenerateRandomBytes(8)),
-                                .job = job,
-                                .kind = std::string(kSizeJobKind),
-                                .parameters = std::string(EncodeBody(parameters).payload.GetBytes()),
-                                .outputs = {job->GetOutput()}};
+  LocalJobRequest request{.job_id = "sizes." + EncodeHex(GenerateRandomBytes(8)),
+                          .job = job,
+                          .kind = std::string(kSizeJobKind),
+                          .parameters = std::string(EncodeBody(parameters).payload.GetBytes()),
+                          .outputs = {job->GetOutput()}};
+  request.stall_timeout = kStallTimeout;
   // The job would wait indefinitely for the segments of a snapshot that is dropped, compacted or lost.
   std::stop_source job_stop;
   const std::stop_callback forward_stop(context_.stop_token, [&] { job_stop.request_stop(); });

@@ -118,8 +118,8 @@ class TableImporter {
         timeout_(import_context.timeout),
         request_(request),
         result_(result),
-        previous_(FindSnapshotForDate(context_, request.table, context_.organization,
-                                      request.KeepsRows() ? "" : request.business_date)),
+        previous_(FindPrecedingSnapshot(context_, request.table, context_.organization,
+                                        request.KeepsRows() ? "" : request.business_date)),
         sources_(request.uploads) {
     std::ranges::copy(request.worker_files, std::back_inserter(sources_));
   }
@@ -208,7 +208,7 @@ class TableImporter {
           file.path, request_.table));
     }
     if (previous_ && request_.KeepsRows()) {
-      std::ranges::move(CheckAppendedDate(request_, previous_->record->business_date, base_history_,
+      std::ranges::move(CheckAppendedDate(request_, GetSortDate(context_, *previous_), base_history_,
                                           context_.federation.tables.at(request_.table).max_age_days),
                         std::back_inserter(result_.warnings));
     }

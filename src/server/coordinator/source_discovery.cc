@@ -1,6 +1,6 @@
 #include "server/coordinator/source_discovery.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <map>
@@ -110,12 +110,13 @@ std::vector<SourceLocation> MatchPatterns(const CoordinatorContext& context,
 SourceListing FindSourceFiles(const CoordinatorContext& context, const std::vector<WorkerStatus>& workers,
                               const std::vector<SnapshotImport>& requests) {
   SourceListing listing;
-  std::map<std::string, size_t> match_counts;
-  for (const SnapshotImport& request : requests)
+  for (const SnapshotImport& request : requests) {
+    std::map<std::string, size_t> match_counts;
     listing.files[request.table] = MatchPatterns(context, workers, request, match_counts, listing.warnings);
-  for (const auto& [name, match_count] : match_counts) {
-    if (match_count == 0)
-      listing.warnings.insert(fmt::format("no file in the import_directory of {} matches", name));
+    std::erase_if(match_counts, [](const auto& worker) { return worker.second > 0; });
+    if (match_counts.empty()) continue;
+    listing.warnings.insert(fmt::format("table {} has no file in the import_directory of {}", request.table,
+                                        fmt::join(std::views::keys(match_counts), ", ")));
   }
   return listing;
 }

@@ -78,7 +78,9 @@ class Worker : public Node {
                                                  parameters.request);
     };
     runtime_options.job_factories[std::string(kSizeJobKind)] = [this](const std::string& bytes) {
-      return MakeSizeJob(federation_, ConvertBody<SizeJobParameters>(DecodeBody(Payload(bytes))));
+      const auto parameters = ConvertBody<SizeJobParameters>(DecodeBody(Payload(bytes)));
+      CheckWorkerPolicy(federation_, parameters.policy_hash);
+      return MakeSizeJob(federation_, parameters);
     };
     runtime_options.compile_batch = [this](const Catalog& catalog, const std::vector<QueryText>& queries,
                                            const CompileOptions& compile_options) {

@@ -1,0 +1,11 @@
+# Bug 176: bug 15 remained after an append of `c6e175e` that rewrote the table
+
+**Found by** an independent test of the storage fixes, by a model. The correction of the earlier date was confirmed, and later nights lacked it.
+
+**Cause.** For a list without a history, only `append_count` showed an append, and a rewriting append resets it.
+
+**Fix.** Such a list also counts as keeping rows if its files are a strict superset of those of the corrected snapshot. If that one was pruned, nothing shows the append until the next one.
+
+**Tests.** `DeliveryDateTest.AnAppendOfAnEarlierReleaseIsRecognizedByItsFiles`.
+
+**Cost.** Until the next delivery, a correction is also refused for full loads of a growing directory.
