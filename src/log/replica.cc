@@ -2,9 +2,28 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <utility>
+
 #include "common/crypto.h"
+#include "log/records.h"
 
 namespace tercet {
+namespace {
+
+// If `statement` is a vote, adds the CA of each joining organization for which `trust_stores` pin another.
+void AddVotedAuthorities(const Statement& statement, std::vector<TrustStore>& trust_stores) {
+  const Record record = ParseRecord(statement.text);
+  const auto* vote = std::get_if<PolicyRecord>(&record);
+  if (vote == nullptr) return;
+  VerifyStatement(statement, trust_stores);
+  for (const auto& [name, organization] : vote->document.organizations) {
+    if (!vote->voters.contains(name) && trust_stores.front().GetCaCertificates().contains(name))
+      trust_stores.emplace_back(std::map<std::string, std::string>{{name, organization.ca_certificate}});
+  }
+}
+
+}  // namespace
 
 LogReplica::LogReplica(const LogContext& context, const std::filesystem::path& directory)
     : context_(context), incarnation_(EncodeHex(GenerateRandomBytes(16))), store_(directory) {
@@ -86,8 +105,34 @@ void LogReplica::MergeEntries(const LogPosition& previous, std::span<const LogEn
   if (kept_index < store_.GetMetadata().certificate.position.index) {
     throw EnvironmentError(fmt::format("refusing to replace the committed log entry {}", kept_index + 1));
   }
-  for (const LogEntry& entry : entries) VerifyLoggedStatement(entry.statement, context_.trust_stores);
+  VerifyEntries(kept_index, entries);
   store_.WriteUpdate(kept_index, entries, metadata);
+}
+
+// A node with an empty disk has only its federation file. If an organization has left and joined again since,
+// its later CA is the one that this organization has voted for.
+void LogReplica::VerifyEntries(uint64_t previous_index, std::span<const LogEntry> entries) const {
+  const auto scan_entries = [&](std::span<const LogEntry> earlier_entries) {
+    for (const LogEntry& entry : earlier_entries) {
+      if (entry.position.index <= scanned_index_) continue;
+      if (entry.statement.author == context_.identity.GetPeer().organization)
+        AddVotedAuthorities(entry.statement, trust_stores_);
+      scanned_index_ = entry.position.index;
+    }
+  };
+  for (size_t index = 0; index < entries.size(); ++index) {
+    try {
+      VerifyLoggedStatement(entries[index].statement, trust_stores_);
+    } catch (const UserError&) {
+      for (uint64_t last_index = UINT64_MAX;
+           scanned_index_ < previous_index && scanned_index_ != last_index;) {
+        last_index = scanned_index_;
+        scan_entries(store_.ReadEntries(scanned_index_ + 1, previous_index));
+      }
+      scan_entries(entries.first(index));
+      VerifyLoggedStatement(entries[index].statement, trust_stores_);
+    }
+  }
 }
 
 std::vector<LogEntry> LogReplica::ReadEntries(uint64_t first_index, uint64_t last_index) const {
@@ -115,8 +160,9 @@ LogPosition LogReplica::AuditLog() const {
   while (position.index < certificate.position.index) {
     const std::vector<LogEntry> entries = ReadEntries(position.index + 1, certificate.position.index);
     if (entries.empty()) break;
-    position = VerifyChain(position, entries);
-    for (const LogEntry& entry : entries) VerifyLoggedStatement(entry.statement, context_.trust_stores);
+    const uint64_t previous_index = std::exchange(position, VerifyChain(position, entries)).index;
+    const std::scoped_lock lock(mutex_);
+    VerifyEntries(previous_index, entries);
   }
   if (position != certificate.position) throw EnvironmentError("the log does not end at its certificate");
   if (position.index > 0) VerifyCommitCertificate(certificate, context_.parties, context_.trust_stores);

@@ -41,12 +41,17 @@ class LogReplica {
   // Stores `entries` after `previous`. Later entries remain unless they conflict or `drops_suffix`.
   void MergeEntries(const LogPosition& previous, std::span<const LogEntry> entries, bool drops_suffix,
                     const LogMetadata& metadata);
+  // Verifies the signatures of `entries`, which follow the stored entry `previous_index`. Requires mutex_.
+  void VerifyEntries(uint64_t previous_index, std::span<const LogEntry> entries) const;
 
   const LogContext& context_;
   const std::string incarnation_;
   mutable std::mutex mutex_;
   LogStore store_;
   bool has_reconciled_ = false;
+  // The configured CAs, and those of this organization's own votes up to the entry `scanned_index_`.
+  mutable std::vector<TrustStore> trust_stores_ = context_.trust_stores;
+  mutable uint64_t scanned_index_ = 0;
 };
 
 }  // namespace tercet

@@ -164,10 +164,14 @@ BatchStatus BatchStatusService::CancelQueries(const CancelRequest& request) cons
   TerminationRecord record{batch.record->batch_id};
   for (const std::string& name : request.query_names)
     record.queries.push_back(GetQueryIndex(*batch.record, name));
+  // The cancellation also ends a new policy's wait for a recipient that leaves. The answer stays released.
+  const bool has_recipient_left = context_.log.ReadState(
+      [&](const LogState& state) { return state.GetPolicyChanges().HasLeft(batch.record->recipient); });
   for (size_t query = 0; request.query_names.empty() && query < status.queries.size(); ++query) {
-    if (status.queries[query].state == QueryState::kRunning) record.queries.push_back(query);
+    if (status.queries[query].state == QueryState::kRunning || has_recipient_left)
+      record.queries.push_back(query);
   }
-  if (!status.IsFinished()) context_.log.CommitRecord(record, kLogTimeout);
+  if (!status.IsFinished() || has_recipient_left) context_.log.CommitRecord(record, kLogTimeout);
   return GetStatus({status.GetExactId(), /*is_long_poll=*/request.query_names.empty()});
 }
 

@@ -95,12 +95,15 @@ void PolicyService::CarryOver() {
     const PolicyActivation& activation = changes.GetActivation(context_.organization);
     std::set<std::string> dissenting_parties = changes.ListDissentingParties(policy_hash);
     dissenting_parties.erase(context_.organization);
-    const bool is_same_policy = activation.policy_hash == policy_hash;
+    // An adoption that a replaced file overrides must be answered too, or the others would wait for its
+    // policy.
+    const std::span<const PolicyAdoption> adoptions = changes.ListAdoptions(context_.organization);
+    const bool is_same_policy = activation.policy_hash == policy_hash &&
+                                (adoptions.empty() || adoptions.back().log_index <= activation.base_index);
     record.base_index = state.GetIndex();
     record.is_settled = dissenting_parties.empty() || (is_same_policy && activation.is_settled);
     is_activated = is_same_policy && activation.file_policy_hash == record.file_policy_hash &&
-                   activation.is_settled == record.is_settled &&
-                   !changes.IsReplaced(context_.organization, policy_hash);
+                   activation.is_settled == record.is_settled;
     candidates = ListCarryOverCandidates(state, context_.organization, policy_hash);
     return true;
   });

@@ -39,11 +39,12 @@ class RestartableNode : public Node {
     if (!document) return file_federation_;
     Federation federation = ParsePolicyDocument(*document);
     for (auto& [name, organization] : federation.organizations) {
+      const Organization member = LoadMemberFile(config_.federation_file.parent_path(), name);
       const auto listed = file_federation_.organizations.find(name);
-      organization = MergeOrganizations(listed != file_federation_.organizations.end()
-                                            ? listed->second
-                                            : LoadMemberFile(config_.federation_file.parent_path(), name),
-                                        organization);
+      organization = MergeOrganizations(
+          listed == file_federation_.organizations.end() ? member : listed->second, organization);
+      // Only `document` may have retired the CA that the federation file prefers to the member file's.
+      organization = MergeOrganizations(organization, member);
     }
     return federation;
   }

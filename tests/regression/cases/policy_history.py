@@ -171,8 +171,59 @@ def case_return_with_new_ca(federation: Federation) -> None:
             deployment.load_amount("b", 10)
             deployment.load_amount("d", amount)
             check_rows(deployment.run_sum(["b", "d"]), [[str(10 + amount)]])
-            deployment.restart_nodes()
+            deployment.stop_nodes(*deployment.list_nodes())
+            if amount == 2:  # its file has only the first CA of d
+                shutil.rmtree(deployment.directory / "c/state/coordinator")
+            deployment.start_nodes(*deployment.list_nodes())
         check_success(deployment.run_command("d", "snapshot", "drop", 1), "the drop of the lost snapshot")
         for name in ("a", "d"):
             check_success(deployment.run_command(name, "approvals"), "`approvals`")
             deployment.check_health(name)
+
+
+def case_adoption_overridden_by_replaced_files(federation: Federation) -> None:
+    """Files that two parties replaced before the last vote come into force with that of the third."""
+    with deploy(federation, ["b"]) as deployment:
+        deployment.load_amount("b", 1)
+        check_rows(deployment.run_sum(["b"]), [["1"]])
+        policy_file = federation.write_policy(SCHEMA, format_owners("b") + OTHER_LIMIT, PARTIES)
+        for name in PARTIES:
+            result = deployment.run_command(name, "policy", "accept", policy_file)
+            check_success(result, "`policy accept`")
+            path = deployment.directory / name / "federation.toml"
+            path.write_text(f"{path.read_text()}\nallow_row_level_release = true\n")
+            deployment.stop_nodes(f"{name}/coordinator")
+            deployment.start_nodes(f"{name}/coordinator")
+            check_success(deployment.run_command(name, "status", "--timeout", 60), "`status`")
+        result = deployment.run_sum([])
+        check_condition(is_refusal(result, "not approved by b"), "a refusal under the replaced files", result)
+        check_rows(deployment.run_sum(["b"]), [["1"]])
+
+
+def case_lost_recipient_with_released_batch(federation: Federation) -> None:
+    """`cancel` ends the wait for a removed recipient whose batch finished after the adoption."""
+    policy_file = federation.write_policy(SCHEMA, format_owners("b"), [*PARTIES, "d"])
+    text = (federation.directory / policy_file).read_text()
+    federation.write_file(policy_file, text.replace('recipients = ["a"]', 'recipients = ["d"]'))
+    options = f"--federation {policy_file} --workers 1 --threads 2 --memory-mib 1024".split()
+    check_success(federation.run_command("dev", "up", *options), "`dev up`")
+    federation.load_table("b", "t", "SELECT 1 AS amount")
+    query_file = federation.write_query(SUM_SQL)
+    federation.approve_query(query_file, ["b"])
+    federation.control_nodes("kill", "b/worker1")
+    result = federation.run_command("submit", query_file, "--batch-id", "last", organization="d")
+    check_success(result, "`submit`")
+    federation.control_nodes("kill", "d")
+    federation.write_policy(SCHEMA, format_owners("b"), PARTIES)
+    for name in PARTIES:
+        check_success(federation.run_command("policy", "accept", policy_file, organization=name), "`accept`")
+    federation.control_nodes("restart", "b/worker1")
+
+    def is_waiting_for_recipient() -> bool:
+        return "d, which leaves" in federation.run_command("policy", "show").output
+
+    check_condition(wait_until(is_waiting_for_recipient, 60), "a wait for d", "none")
+    federation.run_command("cancel", "last")
+    check_condition(not is_waiting_for_recipient(), "no further wait", "a wait")
+    federation.approve_query(query_file, ["b"])
+    check_rows(federation.run_query(query_file), [["1"]])
