@@ -1,0 +1,11 @@
+# Bug 10: rows of a valid CSV file were dropped at a multiple of 8,000,000 bytes
+
+**Found by** an independent test of public bug reports, by a model. A file of 86,107 rows was confirmed with 85,107; other valid files were refused.
+
+**Cause.** Tercet scanned the text, and DuckDB's parallel reader then parsed it again and guessed where a record starts. Nothing compared the two readings.
+
+**Fix.** One parser (`source_csv_parser`) replaces the scanner, the header splitter and the normalizer. It checks each record's fields, and writes the texts and line numbers to a temporary Parquet file, whose rows DuckDB counts and converts. The split task compares its row count with the inspection's. Keeping DuckDB's sequential reader and comparing counts was rejected: bugs 17, 21, 150, 153 and 166 change values or refuse files at equal counts, and each needed another workaround. No CSV library of the environment tells quoted from unquoted fields and reads Spark's escapes.
+
+**Tests.** `public_reports.csv_rows_lost_after_split_line_ending`, `public_reports.csv_refused_for_quote_at_part_boundary`, and the seeded `CsvPropertyTest`.
+
+**Cost.** A compressed temporary copy of each file while it is read. TIMING

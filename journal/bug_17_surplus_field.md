@@ -1,0 +1,11 @@
+# Bug 17: a surplus field was dropped, so `1,234.50` shifted the fields
+
+**Found by** an independent test of snapshots, by a model.
+
+**Cause.** DuckDB ignores surplus fields that are empty or a prefix of the NULL text.
+
+**Fix.** `CsvRecordChecker` counts each record's fields. Refusing every surplus field was rejected, because some exporters end each row with a separator. That is accepted if all rows have it, and either the last column is NOT NULL, or there are two rows and one has no adjacent fields that look like a split number or name. A file in which every row has an unquoted separator inside text, with no space after it, and an empty last value cannot be told from one.
+
+**Tests.** `storage.surplus_empty_field`, `known_bugs.surplus_field_is_prefix_of_null_text`, `CsvConversionTest.RefusesASurplusFieldThatMayHaveShiftedValues`.
+
+**Cost.** Ambiguous files with trailing separators are refused.

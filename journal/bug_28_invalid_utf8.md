@@ -1,0 +1,11 @@
+# Bug 28: invalid UTF-8 was confirmed, and the column could not be read
+
+**Found by** an independent test of public bug reports, by a model.
+
+**Cause.** For DELTA_LENGTH_BYTE_ARRAY, DuckDB validates only the concatenation of a page.
+
+**Fix.** In a file with that encoding, each string is validated.
+
+**Tests.** `public_reports.parquet_character_split_between_values`.
+
+**Cost.** One more scan of the text columns of such a file.
