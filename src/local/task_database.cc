@@ -44,12 +44,12 @@ DuckDbDatabase TakeDatabase() {
   return database;
 }
 
+}  // namespace
+
 bool CanAllocate(size_t byte_count) {
   void* address = mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   return address != MAP_FAILED && munmap(address, byte_count) == 0;
 }
-
-}  // namespace
 
 void ThrowIfStopped(const std::stop_token& stop_token) {
   if (stop_token.stop_requested()) throw EnvironmentError("the local task was cancelled");

@@ -16,6 +16,9 @@ namespace tercet {
 // Throws EnvironmentError if a stop is requested.
 void ThrowIfStopped(const std::stop_token& stop_token);
 
+// Whether the operating system would grant this process `byte_count` more bytes now.
+bool CanAllocate(size_t byte_count);
+
 // Equal for all attempts of a task, so that all exceed them or none does.
 struct TaskLimits {
   uint64_t memory_bytes = kLocalTaskMemoryBytes;         // DuckDB spills above this

@@ -103,6 +103,12 @@ void RowValidator::AddDeclarationChecks(size_t index) {
     checks_.push_back({index, format_inequality(*rules_.owner_value),
                        "is not this organization's value of the owner column"});
   }
+  if (column.type.kind == TypeKind::kOther) {
+    checks_.push_back({index,
+                       fmt::format("TRY_CAST({} AS {}) IS DISTINCT FROM {}",
+                                   FormatStoredValue(name, column.type), column.type.name, name),
+                       "cannot be stored exactly in this type; export its parts as separate columns"});
+  }
   if (column.range) {
     const Range range = ClampRange(*column.range, GetTypeRange(column.type));
     checks_.push_back(

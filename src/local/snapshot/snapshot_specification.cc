@@ -133,8 +133,7 @@ SnapshotSpecification::SnapshotSpecification(const Catalog& catalog, SnapshotReq
   cluster_columns = SharesSegments() ? request.base->cluster_columns : ChooseClusterColumns(*this);
   bucket_count = SharesSegments() ? request.base->buckets.size() : ChooseSnapshotBucketCount(*this);
   for (const NamedColumn& column : GetPositionalColumns(rules.table, GetAllColumnIndexes(rules.table)))
-    columns.push_back(
-        {fmt::format("CAST({} AS {})", column.name, GetStoredType(column.type).name), column.type});
+    columns.push_back({FormatStoredValue(column.name, column.type), column.type});
   AddKeyChecks(*this);
   for (KeyCheck& check : key_checks) std::ranges::sort(check.columns);
   if (key_checks.empty()) return;

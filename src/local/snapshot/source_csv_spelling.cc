@@ -150,12 +150,6 @@ std::vector<Spelling> ListTimeSpellings(const std::string& text) {
            text, FormatMatch(text, "(?i).*[ap]m"))}};
 }
 
-// The type of the elements of a list or an array.
-std::optional<SqlType> FindElementType(const SqlType& type) {
-  if (!type.name.ends_with(']')) return std::nullopt;
-  return ParseType(type.name.substr(0, type.name.rfind('[')));
-}
-
 bool IsFloatingPoint(const SqlType& type) { return type == kDoubleType || type.name == "FLOAT"; }
 
 std::string FormatCastCheck(const std::string& text, const SqlType& type) {

@@ -36,6 +36,11 @@ bool IsAlwaysLossless(const SqlType& source, const SqlType& target) {
   return target == kVarcharType && (source.name == "UUID" || source.name == "JSON");
 }
 
+// DuckDB 1.5.1's TRY reads the wrong rows inside a CASE or a filter, unless a lambda isolates it.
+std::string FormatUtf8Check(const std::string& blob) {
+  return fmt::format("(list_transform([0], lambda unused: try(strlen(decode({}))))[1] IS NOT NULL)", blob);
+}
+
 struct Conversion {
   std::string result;
   std::string exactness = "TRUE";  // for a non-NULL value
@@ -49,7 +54,7 @@ Conversion ConvertValue(const std::string& value, const SqlType& source, const S
                         ParseType("TIMESTAMP"), target);
   }
   if (source.name == "BLOB" && target == kVarcharType)
-    return {fmt::format("decode({})", value), fmt::format("try(decode({})) IS NOT NULL", value)};
+    return {fmt::format("decode({})", value), FormatUtf8Check(value)};
   const std::string result = fmt::format("TRY_CAST({} AS {})", value, target.name);
   if (source == kVarcharType)
     return {FormatTextCast(value, target), FormatPlainCheck(value, target, {}, ",")};
@@ -184,7 +189,7 @@ void ParquetSourceReader::CheckTexts() const {
     if (column.element == 0 || (column.type != kVarcharType && column.type.kind != TypeKind::kOther))
       continue;
     RefuseRow(
-        FindRow(file_.path, column, fmt::format("try(decode(encode({}::VARCHAR))) IS NULL", column.sql)),
+        FindRow(file_.path, column, "NOT " + FormatUtf8Check(fmt::format("encode({}::VARCHAR)", column.sql))),
         column, "is not valid UTF-8; export the file again");
   }
 }

@@ -22,10 +22,13 @@ std::string DescribeParquetError(const std::string& message, const std::filesyst
   return cause + "\nA CSV file's name must end in .csv, .tsv or .txt, optionally followed by .gz or .zst";
 }
 
-// DuckDB has one kind of error for a truncated file and for a failed read.
+// DuckDB has one kind of error for a truncated file and for a failed read, and its codecs report a failed
+// allocation as invalid input.
 bool IsEnvironmentFault(const DuckDbError& error) {
+  constexpr size_t kCodecBytes = 64 << 20;
   return error.GetKind() == DuckDbErrorKind::kInterrupted ||
-         error.GetKind() == DuckDbErrorKind::kOutOfMemory || NamesTransientError(error.what());
+         error.GetKind() == DuckDbErrorKind::kOutOfMemory || NamesTransientError(error.what()) ||
+         !CanAllocate(kCodecBytes);
 }
 
 }  // namespace

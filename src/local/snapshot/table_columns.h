@@ -1,6 +1,7 @@
 // The names that a table's columns have in segments and in the SQL of snapshot tasks.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,11 @@ std::string GetPositionalName(size_t column);
 std::vector<std::string> GetPositionalNames(const std::vector<size_t>& columns);
 std::vector<NamedColumn> GetPositionalColumns(const TableDefinition& table,
                                               const std::vector<size_t>& columns);
+
+// SQL for the SQL `value` of `type` in the type that a segment stores.
+std::string FormatStoredValue(const std::string& value, const SqlType& type);
+// The type of the elements of a list or an array.
+std::optional<SqlType> FindElementType(const SqlType& type);
 
 std::vector<size_t> GetAllColumnIndexes(const TableDefinition& table);
 

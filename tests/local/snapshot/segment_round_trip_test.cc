@@ -75,6 +75,26 @@ TEST(SegmentRoundTripTest, KeepsEveryBitWidthAndRunLengthAcrossRowGroups) {
                   "SELECT nullif(hash(range) % 3000, 0), range FROM range(20000)");
 }
 
+TEST(SegmentRoundTripTest, KeepsOrRefusesADoubleThatDuckDbMisprints) {
+  TestFederation federation(MakeFederation("CREATE TABLE t (v DOUBLE[][])", kOneOwner));
+  const std::string value = "[[pow(2, 81), pow(2, 807), 0.1, NULL, 'nan'::DOUBLE], NULL, []]";
+  federation.AddQuery("t", "a", "SELECT " + value);
+  EXPECT_EQ(DuckDbConnection(DuckDbDatabase({.enable_external_access = true}))
+                .QueryRows(fmt::format("SELECT v IS NOT DISTINCT FROM {} FROM {}", value,
+                                       federation.FormatSnapshotRows("t", "a")))
+                .rows,
+            std::vector<SqlRow>{{BigInt(1)}});
+  EXPECT_THAT([] { ExpectRoundTrip("v STRUCT(x DOUBLE)", "", "SELECT {x: pow(2, 81)}"); },
+              ThrowsMessage<UserError>(HasSubstr("cannot be stored exactly")));
+}
+
+TEST(SegmentRoundTripTest, KeepsValuesThatAreStoredAsText) {
+  ExpectRoundTrip(
+      "a VARCHAR[], b BLOB, c MAP(VARCHAR, INTEGER), d TIME, e UUID", "",
+      R"(SELECT ['', 'NULL', NULL, ' a, ''b'' ', '\', '[x]'], b::BLOB, MAP {'k=1': 2}, TIME '24:00', )"
+      R"(uuid '00000000-0000-0000-0000-000000000001' FROM unnest(['', '\x00\xFF', NULL]) AS blobs(b))");
+}
+
 void AddUniqueRows(const std::string& columns, const std::string& query) {
   TestFederation(
       MakeFederation(fmt::format("CREATE TABLE t ({})", columns), kOneOwner + "unique = [[\"k\"]]"))

@@ -166,6 +166,17 @@ TEST_F(ParquetSourceReaderTest, RefusesTheMissingTimeOfFastparquet) {
   }
 }
 
+TEST_F(ParquetSourceReaderTest, ValidatesEachStringAmongNulls) {
+  for (const char* type : {"VARCHAR", "BLOB"}) {
+    WriteRow(fmt::format("if(range % 3 = 1, NULL, 'value number ' || range || '.')::{} AS v FROM range(5000)",
+                         type),
+             "PARQUET_VERSION v2, COMPRESSION uncompressed, DICTIONARY_SIZE_LIMIT 0");
+    EXPECT_EQ(ReadValue("VARCHAR"), "value number 0.");
+    ReplaceBytes("3002.v", "3002\xC3\xA9");
+    EXPECT_THAT(ReadValue("VARCHAR"), HasSubstr("in row 3003")) << type;
+  }
+}
+
 TEST_F(ParquetSourceReaderTest, MatchesColumnsByTheirNamesInTheFile) {
   WriteRow("{v: [1], w: 2} AS nested, 3 AS xyz1, 4 AS xyz2, 5 AS v");
   ReplaceBytes("xyz2", "XYZ1");
