@@ -8,4 +8,4 @@
 
 **Tests.** `recovery.interrupted_snapshot_add`, `storage.interrupted_delivery_replaces_later_one`, `deliveries.interrupted_append`, `deliveries.retry_after_later_delivery`. The fault checker now rejects an interrupted delivery behind a later, confirmed one.
 
-**Cost.** Two more round trips to the sequencer per command. The client protocol changes; the log does not.
+**Cost.** Two more round trips to the sequencer per command. The client protocol changes; the log does not. With all storage fixes, on two workers and a loaded machine, alternating with `c6e175e`: `snapshot add` of 100 rows takes 0.27 s in both (median of 11), and of 2 million Parquet rows 0.82 s against 0.77 s (median of 5; ranges 0.76 to 0.84 and 0.72 to 0.86).
