@@ -1,3 +1,4 @@
+import signal
 from pathlib import Path
 
 import pytest
@@ -7,6 +8,11 @@ import nightly
 
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--executable", type=Path, default=nightly.DEFAULT_EXECUTABLE, help="the tercet to test")
+
+
+def pytest_configure() -> None:
+    # A shell's background job ignores SIGINT, and so would the commands that tests interrupt.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 @pytest.fixture(scope="session")
