@@ -57,7 +57,7 @@ void Approvals::StoreApproval(const LogEntry& entry, const ApprovalRecord& recor
                               int format) {
   const std::string& owner = entry.statement.author;
   Decision& decision = decisions_[{owner, query.sql_hash, record.recipient}];
-  decision.order = {record.base_index, record.start_nanoseconds};
+  decision.order = {record.start_nanoseconds, record.base_index};
   Approval& approval = decision.approvals[record.policy_hash];
   bool is_continued = approval.first_index != 0 && !approval.IsExpiredAt(entry.unix_time);
   if (format >= 3) is_continued &= !approval.is_replaced && !approval.is_ended && !PinsOwnSnapshots(approval);
@@ -102,7 +102,7 @@ std::map<std::string, std::map<std::string, ApprovedQuery>> Approvals::GroupAppr
 void Approvals::ApplyRecord(const LogEntry& entry, const ApprovalRecord& record, int format) {
   if (format < 3) return ApplyFormat2Record(entry, record);
   const std::string& owner = entry.statement.author;
-  const CommandOrder order{record.base_index, record.start_nanoseconds};
+  const CommandOrder order{record.start_nanoseconds, record.base_index};
   auto approved_texts = GroupApprovedTexts(owner, record.recipient);
   std::map<std::string, ApprovedQuery> queries;  // by hash
   for (const ApprovedQuery& query : AddMissingIds(record.queries)) {
@@ -116,7 +116,8 @@ void Approvals::ApplyRecord(const LogEntry& entry, const ApprovalRecord& record,
     const auto decision = decisions_.find({owner, sql_hash, record.recipient});
     if (decision != decisions_.end() && decision->second.approvals.empty() && decision->second.order >= order)
       throw UserError(DescribeConcurrentRevocation(query));
-    for (const std::string& name : {sql_hash, query.query_id}) {
+    for (const std::string& name :
+         {sql_hash, query.query_id, query.query_id.substr(0, kQueryIdPrefixLength)}) {
       if (HasLaterDecision({owner, name, record.recipient}, order))
         throw UserError(
             fmt::format("a command that started later has decided on {}, so this one approves nothing; see "
@@ -133,12 +134,16 @@ void Approvals::ApplyRecord(const LogEntry& entry, const ApprovalRecord& record,
 
 void Approvals::ApplyRecord(const LogEntry& entry, const RevocationRecord& record, int format) {
   const std::string& owner = entry.statement.author;
-  const CommandOrder order{record.base_index, record.start_nanoseconds};
+  const CommandOrder order{record.start_nanoseconds, record.base_index};
   std::set<std::string> names(record.sql_hashes.begin(), record.sql_hashes.end());
   if (format >= 3) {
     auto approved_texts = GroupApprovedTexts(owner, record.recipient);
     for (const std::string& query_id : record.sql_hashes) {
-      for (const auto& [sql_hash, query] : approved_texts[query_id]) names.insert(sql_hash);
+      if (query_id.size() < kQueryIdPrefixLength && !approved_texts.contains(query_id)) continue;
+      for (auto texts = approved_texts.lower_bound(query_id);
+           texts != approved_texts.end() && texts->first.starts_with(query_id); ++texts) {
+        for (const auto& [sql_hash, query] : texts->second) names.insert(sql_hash);
+      }
     }
     for (const std::string& name : names) {
       if (HasLaterDecision({owner, name, record.recipient}, order) &&
@@ -153,6 +158,14 @@ void Approvals::ApplyRecord(const LogEntry& entry, const RevocationRecord& recor
     if (HasApproval(owner, name, record.recipient)) withdrawals_.emplace(owner, order);
     decisions_[{owner, name, record.recipient}] = {order};
   }
+}
+
+int64_t Approvals::GetLatestStartTime(const std::string& owner) const {
+  int64_t start_nanoseconds = 0;
+  for (const auto& [key, decision] : decisions_) {
+    if (key[0] == owner) start_nanoseconds = std::max(start_nanoseconds, decision.order.start_nanoseconds);
+  }
+  return start_nanoseconds;
 }
 
 bool Approvals::HasLaterDecision(const Key& key, const CommandOrder& order) const {

@@ -11,6 +11,9 @@
 
 namespace tercet {
 
+// Users see this many digits of a query ID. A revocation may list such a prefix.
+inline constexpr size_t kQueryIdPrefixLength = 12;
+
 // Of one text, for one recipient, under one policy.
 struct Approval {
   std::string owner;
@@ -50,6 +53,8 @@ class Approvals {
   // The base index of the latest approval or revocation of that hash or query ID; 0 if there is none.
   uint64_t GetDecisionIndex(const std::string& owner, const std::string& sql_hash,
                             const std::string& recipient) const;
+  // The highest CommandOrder::start_nanoseconds of the decisions of `owner`.
+  int64_t GetLatestStartTime(const std::string& owner) const;
   // Whether the revocation of `owner` with that order has been applied, and found an approval.
   bool HasWithdrawn(const std::string& owner, const CommandOrder& order) const {
     return withdrawals_.contains({owner, order});

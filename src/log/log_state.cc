@@ -162,6 +162,23 @@ void LogState::ApplyRecord(const LogEntry& entry, const CompactionRecord& record
   snapshots_.at(*version).list_id = record.list_id;
 }
 
+// Format 2 does not mark pruning. It dropped the oldest first, and kept the newest, current and pinned
+// snapshots.
+bool LogState::CouldBeFormat2Pruning(uint64_t version) const {
+  const std::string& owner = snapshots_.at(version).owner;
+  const std::string& table = snapshots_.at(version).record->table;
+  const std::set<uint64_t>& versions = live_versions_.at({table, owner});
+  const uint64_t current_version = SortSnapshots(versions).back();
+  const auto is_kept = [&](uint64_t older_version) {
+    return older_version == current_version || FindPinningBatch(older_version) ||
+           std::ranges::any_of(approvals_.ListApprovals(""), [&](const Approval* approval) {
+             return FindVersion(approval->query.required_versions, table, owner) == older_version;
+           });
+  };
+  return version != *versions.rbegin() && version != current_version &&
+         std::all_of(versions.begin(), versions.find(version), is_kept);
+}
+
 void LogState::ApplyRecord(const LogEntry& entry, const DropRecord& record) {
   if (const auto version = FindSnapshotVersion(entry.statement.author, record.snapshot_id)) {
     if (record.is_abandonment) return;
@@ -173,9 +190,7 @@ void LogState::ApplyRecord(const LogEntry& entry, const DropRecord& record) {
     const PartKey part{snapshot.record->table, snapshot.owner};
     DeliveryOrder& order = delivery_orders_.at(part);
     if (snapshot.is_dropped && (record.is_pruning || format_ < 3)) return;
-    // Format 2 does not mark pruning, which never dropped the newest or the current snapshot.
-    if (format_ < 3 ? *version != *live_versions_.at(part).rbegin() && version != order.FindLatestVersion()
-                    : record.is_pruning) {
+    if (format_ < 3 ? CouldBeFormat2Pruning(*version) : record.is_pruning) {
       order.PruneSnapshot(*version);
     } else {
       order.RetractSnapshot(*version);
@@ -253,7 +268,7 @@ void LogState::ApplyRecord(const LogEntry& entry, BatchRecord record) {
   if (!batch.original_id.empty()) GetBatch(batch.original_id).rerun_ids.push_back(record.batch_id);
   if (!hash_seed_ && !IsHashSeedRetired(record.hash_seed)) hash_seed_ = record.hash_seed;
   batch.record = std::make_shared<const BatchRecord>(std::move(record));
-  UpdateUnfinishedBatches(batch);
+  UpdateUnfinishedBatches(entry, batch);
   last_batch_index_ = batch.log_index;
   batch_sequence_.push_back(&batches_.emplace(batch.record->batch_id, batch).first->second);
   if (batch.record->rerun_of.empty()) AddRuns(*batch_sequence_.back());
@@ -298,7 +313,7 @@ void LogState::ApplyRecord(const LogEntry& entry, const OutputRecord& record) {
       outcome.kind = QueryOutcome::Kind::kCommitted;
     }
   }
-  UpdateUnfinishedBatches(batch);
+  UpdateUnfinishedBatches(entry, batch);
 }
 
 void LogState::ApplyRecord(const LogEntry& entry, const TerminationRecord& record) {
@@ -321,10 +336,10 @@ void LogState::ApplyRecord(const LogEntry& entry, const TerminationRecord& recor
     if (outcome.kind == QueryOutcome::Kind::kCommitted) outcome.late_canceller = author;
     for (const std::string& rerun_id : batch.rerun_ids) {
       EndPendingQuery(GetBatch(rerun_id).outcomes[query], author, std::nullopt);
-      UpdateUnfinishedBatches(GetBatch(rerun_id));
+      UpdateUnfinishedBatches(entry, GetBatch(rerun_id));
     }
   }
-  UpdateUnfinishedBatches(batch);
+  UpdateUnfinishedBatches(entry, batch);
 }
 
 void LogState::ApplyRecord(const LogEntry& entry, const OverflowRecord& record) {
@@ -379,8 +394,9 @@ LoggedBatch& LogState::GetBatch(const std::string& batch_id) {
   return batch->second;
 }
 
-void LogState::UpdateUnfinishedBatches(const LoggedBatch& batch) {
+void LogState::UpdateUnfinishedBatches(const LogEntry& entry, LoggedBatch& batch) {
   if (batch.IsFinished()) {
+    if (batch.finish_time == 0) batch.finish_time = entry.unix_time;
     unfinished_batch_ids_.erase(batch.record->batch_id);
   } else {
     unfinished_batch_ids_.insert(batch.record->batch_id);

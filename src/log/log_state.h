@@ -54,7 +54,8 @@ struct LoggedBatch {
   std::vector<QueryOutcome> outcomes;  // parallel to record->queries
   int64_t unix_time = 0;
   bool is_purged = false;
-  int format = 0;  // of the log when the batch was accepted
+  int64_t finish_time = 0;  // the Unix time of the entry that finished it
+  int format = 0;           // of the log when the batch was accepted
   // Starts the names of the batch's files. From format 3 on it includes the entry's hash, since a log that
   // was recovered from a shorter copy reuses the lost entries' indexes.
   std::string storage_key;
@@ -184,13 +185,14 @@ class LogState {
     size_records_.ApplyRecord(entry, std::move(record));
   }
 
+  bool CouldBeFormat2Pruning(uint64_t version) const;
   void CheckBatchId(const std::string& author, const BatchRecord& record) const;
   QueryOutcome AdmitQuery(const LogEntry& entry, const BatchRecord& record, size_t query) const;
   void AddRuns(const LoggedBatch& batch);
   // The snapshots of one table part in the order of format 2.
   std::vector<uint64_t> SortSnapshots(const std::set<uint64_t>& versions) const;
   LoggedBatch& GetBatch(const std::string& batch_id);
-  void UpdateUnfinishedBatches(const LoggedBatch& batch);
+  void UpdateUnfinishedBatches(const LogEntry& entry, LoggedBatch& batch);
 
   ComputingParties parties_;
   uint64_t index_ = 0;

@@ -74,8 +74,8 @@ enum class PinnedInputs { kNone, kOfRecipient, kAll };
 
 // Orders the commands of one organization by their start. Every retry of a command has the same one.
 struct CommandOrder {
+  int64_t start_nanoseconds = 0;  // by the coordinator's clock; 0 before format 3
   uint64_t base_index = 0;
-  int64_t start_nanoseconds = 0;  // by the coordinator's clock
 
   auto operator<=>(const CommandOrder&) const = default;
 };

@@ -283,7 +283,9 @@ TEST_F(ApprovalRulesTest, TheCommandThatStartedLaterStandsInEitherOrderOfArrival
   for (const bool is_delayed : {false, true}) {
     ApprovalRecord earlier = MakeApproval();
     ApprovalRecord later = MakeApproval({.expiry_time = unix_time_});
-    later.start_nanoseconds = 1;
+    earlier.start_nanoseconds = state_.GetApprovals().GetLatestStartTime("bank1") + 1;
+    later.start_nanoseconds = earlier.start_nanoseconds + 1;
+    earlier.base_index += is_delayed ? 1 : 0;  // it reached its coordinator later
     if (!is_delayed) ApplyRecord("bank1", earlier);
     EXPECT_EQ(ApplyRecord("bank1", later), kAccepted);
     EXPECT_THAT(ApplyRecord("bank1", earlier), HasSubstr("started later"));
@@ -312,6 +314,15 @@ TEST_F(ApprovalRulesTest, ADecisionCoversTheLayoutsAndHistoryOfEarlierIds) {
   const ApprovedQuery unknown_layout{.name = "total", .sql_hash = "unknown", .query_id = "canonical"};
   EXPECT_THAT(ApplyRecord("bank1", ApprovalRecord{"policy", "office", {unknown_layout}, base_index, {}, 1}),
               HasSubstr("started later"));
+}
+
+TEST_F(ApprovalRulesTest, ARevocationOfAnAbbreviatedIdEndsAnEarlierApprovalInEitherOrderOfArrival) {
+  const std::string prefix = kTemplate.ComputeId().substr(0, kQueryIdPrefixLength);
+  const ApprovalRecord approval = MakeApproval();
+  ApplyRecord("bank1", RevocationRecord{"office", {prefix}, state_.GetIndex(), 1});
+  EXPECT_FALSE(state_.GetApprovals().HasApproval("bank1", kTemplate.ComputeId(), "office"));
+  ApplyRecord("bank3", RevocationRecord{"office", {prefix}, state_.GetIndex(), 1});
+  EXPECT_THAT(ApplyRecord("bank3", approval), HasSubstr("started later"));
 }
 
 TEST_F(ApprovalRulesTest, AnApprovalReplacesThoseUnderOtherPolicies) {

@@ -161,7 +161,7 @@ TEST_F(BatchIdentityTest, ARerunOfFormat2IsPurgedWithItsOriginalOnlyFromFormat3O
   EXPECT_EQ(ResolveName("office", kept_id), kept_id);
 }
 
-TEST_F(BatchIdentityTest, ADropOfFormat2CountsAsPruningUnlessItsSnapshotWasTheNewest) {
+TEST_F(BatchIdentityTest, ADropOfFormat2CountsAsPruningOnlyIfPruningCouldHaveMadeIt) {
   format_ = 2;
   const auto deliver = [&](const std::string& snapshot_id, const std::string& date) {
     ApplyRecord("bank1", SnapshotRecord{.snapshot_id = snapshot_id,
@@ -170,14 +170,22 @@ TEST_F(BatchIdentityTest, ADropOfFormat2CountsAsPruningUnlessItsSnapshotWasTheNe
                                         .base_index = state_.GetIndex(),
                                         .business_date = date});
   };
-  deliver("original", "2027-01-01");
-  deliver("correction", "2027-01-01");
-  deliver("next", "2027-01-02");
-  deliver("mistake", "2027-01-02");
-  for (const char* snapshot_id : {"correction", "mistake"}) ApplyRecord("bank1", DropRecord{snapshot_id});
+  const auto is_read = [&](const std::string& snapshot_id, const std::string& date) {
+    return FindVersion(state_.GetLatestVersions("policy", date), "trades", "bank1") ==
+           state_.FindSnapshotVersion("bank1", snapshot_id);
+  };
+  for (const char* snapshot_id : {"original", "correction", "first mistake"})
+    deliver(snapshot_id, "2027-01-01");
+  for (const char* snapshot_id : {"next", "second mistake"}) deliver(snapshot_id, "2027-01-02");
+  const SnapshotVersions pinned_versions = {
+      {"trades", {{"bank1", state_.FindSnapshotVersion("bank1", "original").value()}}}};
+  ApplyRecord("bank1", ApprovalRecord{"policy", "office", {{"pinned", "hash", pinned_versions}}});
+  for (const char* snapshot_id : {"first mistake", "second mistake"})
+    ApplyRecord("bank1", DropRecord{snapshot_id});
+  EXPECT_TRUE(is_read("correction", "2027-01-01"));
+  EXPECT_TRUE(is_read("next", "2027-01-02"));
+  ApplyRecord("bank1", DropRecord{"correction"});
   EXPECT_FALSE(state_.GetLatestVersions("policy", "2027-01-01").contains("trades"));
-  EXPECT_EQ(FindVersion(state_.GetLatestVersions("policy", "2027-01-02"), "trades", "bank1"),
-            state_.FindSnapshotVersion("bank1", "next"));
 }
 
 }  // namespace

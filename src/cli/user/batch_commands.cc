@@ -117,12 +117,13 @@ void RunFetch(const BatchOptions& options) {
 }
 
 BatchStatus SubmitOwnBatch(Client& client, const BatchOptions& options, const std::string& batch_id) {
+  const auto start_time = std::chrono::steady_clock::now();
   const std::string recipient = client.ResolveRecipient(options.recipient);
   if (recipient != client.GetOrganization()) {
     throw UserError(
         fmt::format("only users of {} may fetch these answers; use `tercet submit` instead", recipient));
   }
-  if (options.approves) client.Approve({ReadQueryFiles(options.query_paths), options.recipient});
+  if (options.approves) client.Approve({ReadQueryFiles(options.query_paths), options.recipient}, start_time);
   std::cerr << fmt::format("submitting batch {}\n", batch_id);
   return SubmitBatch(client, options, batch_id);
 }

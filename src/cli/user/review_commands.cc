@@ -91,6 +91,7 @@ std::vector<ApprovalInfo> SelectApprovals(std::vector<ApprovalInfo> infos, const
 }
 
 void RunApprove(const ReviewOptions& options) {
+  const auto start_time = std::chrono::steady_clock::now();
   const std::unique_ptr<Client> client = options.client.MakeClient();
   ApprovalRequest request{.queries = ReadQueryFiles(options.query_paths),
                           .recipient = client->ResolveRecipient(options.recipient),
@@ -113,7 +114,7 @@ void RunApprove(const ReviewOptions& options) {
   if (!options.last_date.empty())
     request.terms.expiry_time =
         std::chrono::seconds(std::chrono::days(ParseIsoDate(options.last_date) + 1)).count();
-  const std::vector<ApprovalReport> reports = client->Approve(request);
+  const std::vector<ApprovalReport> reports = client->Approve(request, start_time);
   if (options.format == "json") {
     std::cout << FormatJson(reports);
   } else {

@@ -140,7 +140,8 @@ inline constexpr Method<NoBody, std::vector<SnapshotInfo>> kListSnapshots{
 inline constexpr Method<uint64_t, NoBody> kDropSnapshot{MakeLoaderMessageType("user.drop_snapshot")};
 inline constexpr Method<uint64_t, NoBody> kPruneSnapshot{MakeLoaderMessageType("user.prune_snapshot")};
 inline constexpr Method<CatalogRequest, CatalogContent> kGetCatalog{MakeUserMessageType("user.get_catalog")};
-inline constexpr Method<NoBody, CommandOrder> kStartDecision{MakeOwnerMessageType("user.start_decision")};
+// The request is the age of the command, in nanoseconds.
+inline constexpr Method<int64_t, CommandOrder> kStartDecision{MakeOwnerMessageType("user.start_decision")};
 inline constexpr Method<ApprovalRequest, std::vector<ApprovalReport>> kApprove{
     MakeOwnerMessageType("user.approve")};
 // Both take as long as their measurement does.

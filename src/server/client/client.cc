@@ -95,6 +95,21 @@ struct Client::State {
     }
   }
 
+  CommandOrder StartDecision(Clock::time_point start_time) {
+    const auto request_order = [&] {
+      return RetryCall(
+          [&] {
+            return CallMethod(transport, coordinator, kStartDecision,
+                              std::chrono::nanoseconds(Clock::now() - start_time).count(),
+                              {.timeout = std::max(timeout, kMinCallTimeout)});
+          },
+          Clock::now() + timeout);
+    };
+    const CommandOrder order = request_order();
+    // A request that waited for the coordinator makes the start seem later than it was.
+    return Clock::now() - start_time < kRetryInterval ? order : std::min(order, request_order());
+  }
+
   const std::filesystem::path federation_file;
   const Federation organizations;  // without tables
   std::once_flag federation_flag;
@@ -168,9 +183,9 @@ Catalog Client::GetCatalog(const SnapshotVersions& versions, const std::vector<Q
   return MakeCatalog(state_->GetFederation(), GetCatalogContent(versions, queries));
 }
 
-std::vector<ApprovalReport> Client::Approve(const ApprovalRequest& request) {
+std::vector<ApprovalReport> Client::Approve(const ApprovalRequest& request, Clock::time_point start_time) {
   ApprovalRequest ordered_request = request;
-  ordered_request.order = state_->CallCoordinator(kStartDecision, nullptr);
+  ordered_request.order = state_->StartDecision(start_time);
   std::vector<ApprovalReport> reports = state_->CallCoordinator(kApprove, ordered_request);
   std::vector<QueryText> queries = request.queries;
   for (size_t index = 0; index < reports.size(); ++index) {
@@ -190,8 +205,7 @@ std::vector<std::vector<SizeBoundInfo>> Client::DescribeSizeBounds(const std::ve
 
 std::vector<std::string> Client::Revoke(const std::vector<QueryText>& queries, const std::string& recipient,
                                         const std::vector<std::string>& ids) {
-  return state_->CallCoordinator(kRevoke,
-                                 {queries, recipient, ids, state_->CallCoordinator(kStartDecision, nullptr)});
+  return state_->CallCoordinator(kRevoke, {queries, recipient, ids, state_->StartDecision(Clock::now())});
 }
 
 std::vector<ApprovalInfo> Client::ListApprovals() { return state_->CallCoordinator(kListApprovals, nullptr); }

@@ -49,8 +49,11 @@ class Client {
                                    const std::vector<QueryText>& queries = {});
 
   // Logs this organization's approval of each query that needs it and can run. A refused query is
-  // reported, and does not affect the others.
-  std::vector<ApprovalReport> Approve(const ApprovalRequest& request);
+  // reported, and does not affect the others. Throws UserError if a command that started after `start_time`
+  // has decided on one of them.
+  std::vector<ApprovalReport> Approve(
+      const ApprovalRequest& request,
+      std::chrono::steady_clock::time_point start_time = std::chrono::steady_clock::now());
   // By query: the bounds that this organization would publish for it. Measures them, and logs nothing.
   std::vector<std::vector<SizeBoundInfo>> DescribeSizeBounds(const std::vector<QueryText>& queries);
   // Withdraws the approvals for batches that are accepted later.

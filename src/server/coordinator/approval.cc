@@ -195,10 +195,17 @@ void AddApproval(const CoordinatorContext& context, PublicDatabase& database, co
 
 }  // namespace
 
-CommandOrder StartDecision(const CoordinatorContext& context) {
+CommandOrder StartDecision(const CoordinatorContext& context, std::chrono::nanoseconds age) {
+  const auto get_time = [] {
+    return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+  };
+  const int64_t start_time = get_time() - std::max<int64_t>(age.count(), 0);
   context.log.CatchUp(kLogTimeout);
-  return {context.log.GetIndex(),
-          std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count()};
+  return context.log.ReadState([&](const LogState& state) -> CommandOrder {
+    const int64_t latest_start_time = state.GetApprovals().GetLatestStartTime(context.organization);
+    // A clock that was set back must not keep the owner from deciding.
+    return {latest_start_time > get_time() ? latest_start_time + 1 : start_time, state.GetIndex()};
+  });
 }
 
 std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context,
@@ -277,7 +284,10 @@ std::vector<std::string> RevokeQueries(const CoordinatorContext& context, const 
       if (info.HasId(id))
         std::ranges::copy(AddEquivalentIds(info.query_ids, infos), std::back_inserter(record.sql_hashes));
     }
-    if (record.sql_hashes.size() == previous_count) unapproved_names.push_back(id);
+    if (record.sql_hashes.size() > previous_count) continue;
+    unapproved_names.push_back(id);
+    // An interrupted `approve` of that query may still arrive.
+    if (id.size() == kQueryIdPrefixLength) record.sql_hashes.push_back(id);
   }
   // An earlier attempt of this command found and withdrew the approvals.
   if (context.log.ReadState([&](const LogState& state) {

@@ -1,15 +1,16 @@
 // An owner's decisions about queries (I7).
 #pragma once
 
+#include <chrono>
 #include <vector>
 
 #include "server/coordinator/context.h"
 
 namespace tercet {
 
-// The order of a command that starts now. Its client sends it with each attempt, so neither a retry nor the
-// request of an interrupted client overrides a command that started later.
-CommandOrder StartDecision(const CoordinatorContext& context);
+// The order of a command that started `age` ago. Its client sends it with each attempt, so neither a retry
+// nor the request of an interrupted client overrides a command that started later.
+CommandOrder StartDecision(const CoordinatorContext& context, std::chrono::nanoseconds age);
 
 // Compiles the queries, reports what each discloses, and logs one approval of those that need it. It
 // covers each text and its NormalizeSql form.

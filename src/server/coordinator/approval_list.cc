@@ -15,8 +15,6 @@
 namespace tercet {
 namespace {
 
-constexpr size_t kIdLength = 12;
-
 using InfoKey = std::pair<std::string, std::string>;  // ID, recipient
 
 // std::nullopt if `sql` is empty, or an invalid template.
@@ -187,7 +185,9 @@ std::vector<Submission> ListTemplateSubmissions(const CoordinatorContext& contex
 
 }  // namespace
 
-std::string AbbreviateQueryId(const std::string& query_id) { return query_id.substr(0, kIdLength); }
+std::string AbbreviateQueryId(const std::string& query_id) {
+  return query_id.substr(0, kQueryIdPrefixLength);
+}
 
 std::vector<std::string> DescribeTerms(const ApprovedQuery& query, const ApprovalTerms& terms) {
   std::vector<std::string> phrases;

@@ -156,7 +156,8 @@ class Coordinator : public Node {
     ServeWhenReady(kListSnapshots, [this](NoBody) { return ListSnapshots(context_); });
     ServeWhenReady(kDropSnapshot, [this](uint64_t version) { DropSnapshot(context_, version); });
     ServeWhenReady(kPruneSnapshot, [this](uint64_t version) { PruneSnapshot(context_, version); });
-    ServeWhenReady(kStartDecision, [this](NoBody) { return StartDecision(context_); });
+    ServeWhenReady(kStartDecision,
+                   [this](int64_t age) { return StartDecision(context_, std::chrono::nanoseconds(age)); });
     ServeWhenReady(kGetCatalog,
                    [this](const CatalogRequest& request) { return LoadUserCatalog(context_, request); });
     ServeWhenReady(kApprove,

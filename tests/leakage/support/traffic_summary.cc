@@ -39,7 +39,7 @@ void AddRecordLines(const Statement& statement, std::set<std::string>& lines) {
   if (record.at("type") == "delivery") parts = body.at("snapshots");
   for (nlohmann::json& part : parts) {
     for (const char* field : {"snapshot_id", "batch_id", "request_hash", "versions", "base_index",
-                              "attempt_id", "rounds", "fingerprint_seed"})
+                              "start_nanoseconds", "attempt_id", "rounds", "fingerprint_seed"})
       part.erase(field);
     lines.insert(fmt::format("{} {} {}", statement.author, record.at("type").dump(), part.dump()));
   }
