@@ -12,9 +12,19 @@ namespace {
 using std::chrono::system_clock;
 
 constexpr std::chrono::hours kMaxClockSkew{1};
+constexpr const char* kMalformedTokenMessage =
+    "the password is not an access token; `tercet token` prints one";
 
 std::string FormatSignedContent(int64_t expiry_unix_time) {
   return fmt::format("access token until {}", expiry_unix_time);
+}
+
+Signer ReadTokenSigner(int64_t expiry_unix_time, std::string_view signature) {
+  try {
+    return ReadSigner(FormatSignedContent(expiry_unix_time), signature);
+  } catch (const UserError& error) {
+    throw UserError(fmt::format("{} ({})", kMalformedTokenMessage, error.what()));
+  }
 }
 
 void CheckNotExpired(const Signer& signer) {
@@ -37,10 +47,11 @@ Peer VerifyAccessToken(const TrustStore& trust_store, const std::string& organiz
   const auto [end, error] = std::from_chars(token.data(), token.data() + token.size(), expiry_unix_time);
   const std::string_view suffix = token.substr(end - token.data());
   if (error != std::errc() || !suffix.starts_with('.') || token.size() > kMaxAccessTokenBytes)
-    throw UserError("the password is not an access token; `tercet token` prints one");
+    throw UserError(kMalformedTokenMessage);
+  const Signer signer = ReadTokenSigner(expiry_unix_time, suffix.substr(1));
   Peer user = trust_store.VerifySignature(FormatSignedContent(expiry_unix_time), suffix.substr(1));
   CheckOrganizationUser(user, organization);
-  CheckNotExpired(ReadSigner(FormatSignedContent(expiry_unix_time), suffix.substr(1)));
+  CheckNotExpired(signer);
   const system_clock::time_point now = system_clock::now();
   if (expiry_unix_time <= system_clock::to_time_t(now))
     throw UserError("the access token has expired; `tercet token` prints a new one");

@@ -55,6 +55,7 @@ struct StageProgress {
   uint64_t finished_task_count = 0;
   uint64_t running_task_count = 0;
   std::vector<uint64_t> running_rounds;  // that the running tasks are in; known only at a computing party
+  uint64_t skipped_task_count = 0;       // of the finished ones: those that no query needed
 };
 
 // Public metadata only, but for `local_run_count` and the failures of this organization's local tasks.

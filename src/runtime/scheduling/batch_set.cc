@@ -65,6 +65,7 @@ std::optional<BatchProgress> BatchSet::GetProgress(const std::string& batch_id,
           stage.running_rounds.push_back(*round);
       } else {
         ++stage.finished_task_count;
+        stage.skipped_task_count += directive.attempt == 0 ? 1 : 0;
         ++progress.finished_task_count;
       }
     }

@@ -68,6 +68,7 @@ void DescribeInputs(const CoordinatorContext& context, const BatchRecord& batch,
   for (const auto& [table, dates] : status.input_dates) {
     std::set<std::string> distinct_dates;
     for (const auto& [owner, date] : dates) distinct_dates.insert(date);
+    if (dates.size() < batch.versions.at(table).size()) distinct_dates.insert("none");
     if (distinct_dates.size() == 1 || !tables.contains(table)) continue;
     status.warnings.push_back(fmt::format("table {} mixes the business dates {}; --as-of requires one", table,
                                           fmt::join(distinct_dates, ", ")));

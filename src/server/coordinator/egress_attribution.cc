@@ -109,8 +109,13 @@ void EgressAttribution::AttributeRows(std::vector<EgressRow>& rows) {
     } else {
       if (!purposes_by_batch.contains(row.batch_id))
         purposes_by_batch[row.batch_id] = LoadPurposes(row.batch_id);
-      const Purpose& purpose =
-          purposes_by_batch[row.batch_id].try_emplace(row.label, Purpose{.rule = "unknown"}).first->second;
+      // Without the batch's plan, the class still determines the kind of rule.
+      const bool has_shares = row.egress_class == GetEgressClassName(EgressClass::kShares);
+      const Purposes& purposes = purposes_by_batch[row.batch_id];
+      const Purpose purpose =
+          purposes.contains(row.label)
+              ? purposes.at(row.label)
+              : Purpose{.rule = has_shares ? "computing party" : "visible_to of the batch's policy"};
       row.queries = purpose.queries;
       row.rule = purpose.rule;
     }

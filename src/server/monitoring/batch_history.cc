@@ -3,8 +3,6 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include <ranges>
-
 #include "common/threads.h"
 #include "server/coordinator/logged_catalog.h"
 #include "server/monitoring/plan_diagram.h"
@@ -14,11 +12,17 @@ namespace {
 
 constexpr std::chrono::milliseconds kSampleInterval{100};
 constexpr double kMaxStartDelaySeconds = 2;  // the log has whole seconds
+constexpr double kMaxSampleGapSeconds = 2;   // a longer one means that this process was paused
 // Part of each key, so that a release with another format ignores the stored values.
 constexpr int kFormatVersion = 1;
 
 std::string GetKey(const LoggedBatch& batch, std::string_view kind) {
   return fmt::format("{}.{}.v{}", batch.storage_key, kind, kFormatVersion);
+}
+
+// A sequencer that this coordinator cannot reach may be healthy.
+std::string DescribeLogStall(const std::string& reason) {
+  return reason.starts_with("the log's sequencer at") ? "this coordinator's connection to " + reason : reason;
 }
 
 std::string DumpJson(const nlohmann::json& value) {
@@ -57,7 +61,10 @@ void BatchHistory::SampleBatches() {
       const bool is_resumed = time - acceptance_time > kMaxStartDelaySeconds;
       timelines_.try_emplace(batch_id, is_resumed ? acceptance_time : time).first->second.SkipTo(time);
     }
-    for (const std::string& batch_id : std::views::keys(timelines_)) batch_ids.insert(batch_id);
+    for (auto& [batch_id, timeline] : timelines_) {
+      if (time - timeline.GetEndTime() > kMaxSampleGapSeconds) timeline.SkipTo(time);
+      batch_ids.insert(batch_id);
+    }
   }
   for (const std::string& batch_id : batch_ids) SampleBatch(batch_id, time);
 }
@@ -68,8 +75,8 @@ void BatchHistory::SampleBatch(const std::string& batch_id, double time) {
     BatchProgress progress = executor_.GetProgress(batch_id);
     // While the log waits for a computing party, the other delays are its effects, or out of date.
     const std::string stall_reason = context_.log.GetStallReason();
-    progress.waiting_for =
-        stall_reason.empty() ? status_service_.DescribeBatch(batch).waiting_for : std::vector{stall_reason};
+    progress.waiting_for = stall_reason.empty() ? status_service_.DescribeBatch(batch).waiting_for
+                                                : std::vector{DescribeLogStall(stall_reason)};
     std::unique_lock lock(mutex_);
     BatchTimeline& timeline = timelines_.at(batch_id);
     const bool has_started = !timeline.HasStages() && !progress.stages.empty();
@@ -82,6 +89,10 @@ void BatchHistory::SampleBatch(const std::string& batch_id, double time) {
   BatchTimeline& timeline = timelines_.at(batch_id);
   timeline.FinishBatch(time, batch.ListQueries(QueryOutcome::Kind::kCommitted).size() ==
                                  ListPlannedQueries(*batch.record).size());
+  // A coordinator that was cut off learns of the end late.
+  const auto logged_seconds = static_cast<double>(batch.finish_time - batch.unix_time);
+  if (timeline.GetDuration() > logged_seconds + kMaxStartDelaySeconds)
+    timeline.LimitDuration(logged_seconds + 1);
   const std::string text = DumpJson(timeline.ConvertToJson());
   lock.unlock();
   StoreValue(GetKey(batch, "timeline"), text);
@@ -103,11 +114,11 @@ nlohmann::json BatchHistory::LoadTimeline(const LoggedBatch& batch) const {
     const auto timeline = timelines_.find(batch.record->batch_id);
     if (timeline != timelines_.end()) return timeline->second.ConvertToJson();
   }
-  return nlohmann::json::parse(store_.ReadValue(GetKey(batch, "timeline")).value_or("null"));
+  return nlohmann::json::parse(store_.ReadRestorableValue(GetKey(batch, "timeline")).value_or("null"));
 }
 
 std::string BatchHistory::LoadPlanDiagrams(const LoggedBatch& batch) {
-  if (auto text = store_.ReadValue(GetKey(batch, "plan"))) return std::move(*text);
+  if (auto text = store_.ReadRestorableValue(GetKey(batch, "plan"))) return std::move(*text);
   const std::shared_ptr<const BatchPlan> plan = RecompileBatch(context_, *batch.record);
   if (plan == nullptr) {
     throw UserError(

@@ -6,6 +6,13 @@
 #include <nlohmann/json.hpp>
 
 namespace tercet {
+namespace {
+
+uint64_t CountCompletedTasks(const StageProgress& stage) {
+  return stage.finished_task_count - stage.skipped_task_count;
+}
+
+}  // namespace
 
 void BatchTimeline::ExtendLane(Intervals& intervals, double time) const {
   const double previous_seconds = end_time_ - start_time_;
@@ -16,15 +23,32 @@ void BatchTimeline::ExtendLane(Intervals& intervals, double time) const {
   intervals.back().second = time - start_time_;
 }
 
+void BatchTimeline::SkipTo(double time) {
+  has_gap_ |= time > end_time_;
+  end_time_ = std::max(end_time_, time);
+}
+
+void BatchTimeline::LimitDuration(double seconds) {
+  end_time_ = std::clamp(start_time_ + seconds, start_time_, end_time_);
+  const auto truncate_lane = [&](Intervals& intervals) {
+    std::erase_if(intervals, [&](const auto& interval) { return interval.first >= seconds; });
+    if (!intervals.empty()) intervals.back().second = std::min(intervals.back().second, seconds);
+  };
+  truncate_lane(local_intervals_);
+  for (StageLane& lane : stages_) truncate_lane(lane.intervals);
+  for (auto& [reason, intervals] : waits_) truncate_lane(intervals);
+  std::erase_if(waits_, [](const auto& wait) { return wait.second.empty(); });
+}
+
 void BatchTimeline::AddSample(double time, const BatchProgress& progress) {
   time = std::max(time, end_time_);  // the system clock may step back
   stages_.resize(std::max(stages_.size(), progress.stages.size()));
   for (size_t index = 0; index < progress.stages.size(); ++index) {
     const StageProgress& stage = progress.stages[index];
     StageLane& lane = stages_[index];
-    if (stage.running_task_count > 0 || stage.finished_task_count > lane.progress.finished_task_count) {
+    const bool has_advanced = CountCompletedTasks(stage) > CountCompletedTasks(lane.progress);
+    if (stage.running_task_count > 0 || (has_advanced && (!has_gap_ || lane.progress.running_task_count > 0)))
       ExtendLane(lane.intervals, time);
-    }
     lane.progress = stage;
   }
   if (progress.local_run_count > 0) ExtendLane(local_intervals_, time);
@@ -38,7 +62,10 @@ void BatchTimeline::FinishBatch(double time, bool is_complete) {
   BatchProgress progress;
   for (const StageLane& lane : stages_) {
     const uint64_t task_count = lane.progress.task_count;
-    progress.stages.push_back({task_count, is_complete ? task_count : lane.progress.finished_task_count});
+    progress.stages.push_back(
+        {.task_count = task_count,
+         .finished_task_count = is_complete ? task_count : lane.progress.finished_task_count,
+         .skipped_task_count = lane.progress.skipped_task_count});
   }
   AddSample(time, progress);
 }
@@ -53,7 +80,7 @@ nlohmann::json BatchTimeline::ConvertToJson() const {
                      {"name", fmt::format("Stage {}", index)},
                      {"intervals", stages_[index].intervals},
                      {"task_count", stages_[index].progress.task_count},
-                     {"finished_task_count", stages_[index].progress.finished_task_count}});
+                     {"finished_task_count", CountCompletedTasks(stages_[index].progress)}});
   }
   for (const auto& [reason, intervals] : waits_) {
     lanes.push_back({{"kind", "wait"}, {"name", reason}, {"intervals", intervals}});

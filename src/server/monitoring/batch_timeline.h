@@ -1,7 +1,6 @@
 // When each part of a batch ran and what the batch waited for, as one coordinator observed it.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <nlohmann/json_fwd.hpp>
@@ -20,8 +19,13 @@ class BatchTimeline {
 
   explicit BatchTimeline(double start_time) : start_time_(start_time), end_time_(start_time) {}
 
-  // Attributes the period since the previous sample to nothing.
-  void SkipTo(double time) { end_time_ = std::max(end_time_, time); }
+  // Attributes the period since the previous sample to nothing. From then on a stage gets an interval only
+  // once it is seen running, since its finished tasks may date from that period.
+  void SkipTo(double time);
+  // Discards what was observed more than `seconds` after the start.
+  void LimitDuration(double seconds);
+  double GetDuration() const { return end_time_ - start_time_; }
+  double GetEndTime() const { return end_time_; }
   // Attributes the period since the previous sample to what `progress` shows. Times are Unix times in
   // seconds.
   void AddSample(double time, const BatchProgress& progress);
@@ -45,6 +49,7 @@ class BatchTimeline {
 
   double start_time_;
   double end_time_;
+  bool has_gap_ = false;
   Intervals local_intervals_;
   std::vector<StageLane> stages_;
   std::map<std::string, Intervals> waits_;  // by reason

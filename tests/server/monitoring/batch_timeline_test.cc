@@ -30,6 +30,36 @@ TEST(BatchTimelineTest, LeavesTheStagesOfACancelledBatchUnfinished) {
   EXPECT_EQ(timeline.ConvertToJson()["lanes"][0]["finished_task_count"], 2);
 }
 
+TEST(BatchTimelineTest, ShowsNoTaskThatNeverRan) {
+  BatchTimeline timeline(0);
+  timeline.AddSample(1, {.stages = {{1}}});
+  timeline.AddSample(2, {.stages = {{.task_count = 1, .finished_task_count = 1, .skipped_task_count = 1}}});
+  timeline.FinishBatch(3, /*is_complete=*/false);
+  const Json lane = timeline.ConvertToJson()["lanes"][0];
+  EXPECT_EQ(lane["finished_task_count"], 0);
+  EXPECT_EQ(lane["intervals"], Json::array());
+}
+
+TEST(BatchTimelineTest, DrawsNoStageThatFinishedBeforeARestart) {
+  BatchTimeline timeline(0);
+  timeline.SkipTo(10);
+  timeline.AddSample(11, {.stages = {{1}, {1}}});
+  timeline.AddSample(12, {.stages = {{1, 1}, {1, 0, 1}}});
+  timeline.FinishBatch(13, /*is_complete=*/true);
+  const Json lanes = timeline.ConvertToJson()["lanes"];
+  EXPECT_EQ(lanes[0]["intervals"], Json::array());
+  EXPECT_EQ(lanes[1]["intervals"], Json::parse("[[11, 13]]"));
+}
+
+TEST(BatchTimelineTest, EndsWhenTheBatchDidIfThatIsLearnedLate) {
+  BatchTimeline timeline(100);
+  timeline.AddSample(110, {.waiting_for = {"north"}});
+  timeline.AddSample(145, {.waiting_for = {"the sequencer"}});
+  timeline.LimitDuration(8);
+  EXPECT_EQ(timeline.ConvertToJson(), Json::parse(R"({"start_time": 100, "seconds": 8, "lanes": [
+      {"kind": "wait", "name": "north", "intervals": [[0, 8]]}]})"));
+}
+
 TEST(BatchTimelineTest, HasABoundedSize) {
   BatchTimeline timeline(0);
   for (int time = 1; time <= 10'000; ++time)

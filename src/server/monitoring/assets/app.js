@@ -1,5 +1,5 @@
 // Signs the user in, and polls the coordinator. The URL's fragment holds the selected batch and query.
-import { renderIfChanged } from "./dom.js";
+import { createNote, renderIfChanged } from "./dom.js";
 import { createPlan } from "./plan.js";
 import { createTimeline } from "./timeline.js";
 import { createBatchList, createEgressTable, createQueryList, createSummary, createWorkerList } from "./views.js";
@@ -7,11 +7,14 @@ import { createBatchList, createEgressTable, createQueryList, createSummary, cre
 const REFRESH_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 10000;
 const TOKEN_KEY = "token";
+const TOKEN_PATTERN = /^\d{1,20}\.[0-9a-f]{1,4000}$/;
 
 const getElement = (id) => document.getElementById(id);
 const immutableResponses = new Map();
 let refreshTimer;
 let refreshCount = 0;
+let shownBatchId;
+let shownQueryName;
 
 class ApiError extends Error {
   constructor(status, message) {
@@ -58,8 +61,15 @@ function renderOrganization(organization, selectedId, page) {
   getElement("organization").textContent = organization.organization;
   getElement("user").textContent = `${organization.user} (${organization.role})`;
   getElement("parties").textContent = organization.computing_parties.join(", ");
-  renderIfChanged("batches", { batches: organization.batches, hasOlder: organization.has_older_batches, selectedId, page }, createBatchList);
+  renderIfChanged("batches", { batches: organization.batches, hasOlder: organization.has_older_batches, hasProblem: organization.problem !== null, selectedId, page }, createBatchList);
   renderIfChanged("workers", organization.workers, createWorkerList);
+}
+
+// The parts that load later must not show the previous selection under the new heading.
+function clearOutdatedParts(batchId, queryName) {
+  const ids = batchId !== shownBatchId ? ["timeline", "plan", "egress"] : queryName !== shownQueryName ? ["plan"] : [];
+  for (const id of ids) renderIfChanged(id, "Loading…", createNote);
+  [shownBatchId, shownQueryName] = [batchId, queryName];
 }
 
 async function refreshPlan({ batch_id: batchId, timeline }, query, isCurrent) {
@@ -94,6 +104,7 @@ async function refreshDashboard(isCurrent) {
     });
     if (!isCurrent()) return;
     const query = batch.queries.find(({ name }) => name === selection.get("query")) ?? batch.queries[0];
+    clearOutdatedParts(batchId, query.name);
     renderIfChanged("summary", batch, createSummary);
     renderIfChanged("queries", { batchId, queries: batch.queries, selectedName: query.name, page }, createQueryList);
     getElement("batch").hidden = getElement("queries").hidden = false;
@@ -107,6 +118,11 @@ async function refreshPage() {
   const refreshIndex = ++refreshCount;
   const isCurrent = () => refreshIndex === refreshCount;
   if (!sessionStorage.getItem(TOKEN_KEY)) return showSignIn(true);
+  if (!TOKEN_PATTERN.test(sessionStorage.getItem(TOKEN_KEY))) {
+    sessionStorage.removeItem(TOKEN_KEY);
+    showProblem("the password is not an access token; `tercet token` prints one");
+    return showSignIn(true);
+  }
   try {
     await refreshDashboard(isCurrent);
   } catch (error) {

@@ -57,7 +57,7 @@ function mergeStageLanes(lanes) {
 
 // Shows the longest waits, which name the stragglers, and of the stages only those in `stageNames`.
 export function createTimeline({ timeline, stageNames }) {
-  if (!timeline?.lanes.length) return createNote("This coordinator has seen no task of the batch run.");
+  if (!timeline?.lanes.length) return createNote("This coordinator has no record of the batch's tasks.");
   const totalSeconds = Math.max(timeline.seconds, TICK_SECONDS[0]);
   const listLanes = (kind) => timeline.lanes.filter((lane) => lane.kind === kind);
   const stages = listLanes("secret");

@@ -22,8 +22,8 @@ function createProgressBar(batch) {
   return createElement("progress", { value: batch.finished_fraction });
 }
 
-export function createBatchList({ batches, hasOlder, selectedId, page }) {
-  if (batches.length === 0) return createNote("There is no batch to show.");
+export function createBatchList({ batches, hasOlder, hasProblem, selectedId, page }) {
+  if (batches.length === 0) return createNote(hasProblem ? "The list of batches is unavailable." : "There is no batch to show.");
   const formatDate = (batch) => batch && new Date(1000 * batch.unix_time).toLocaleDateString();
   return [
     page.before ? createLink({}, false, "Newest batches") : null,
@@ -61,9 +61,9 @@ function createFigure(label, value) {
   return createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, String(value)));
 }
 
-// One date, or each owner's if they differ.
-function formatInputDates(datesByOwner) {
-  const entries = Object.entries(datesByOwner);
+// One date, or each owner's if they differ or one has none.
+function formatInputDates(datesByOwner, versionsByOwner) {
+  const entries = Object.keys(versionsByOwner).map((owner) => [owner, datesByOwner[owner] ?? "no date"]);
   return entries.every(([, date]) => date === entries[0][1]) ? entries[0][1] : entries.map(([owner, date]) => `${owner} ${date}`).join(", ");
 }
 
@@ -78,7 +78,7 @@ export function createSummary(batch) {
       createFigure("Submitted by", batch.submitter),
       createFigure("Recipient", batch.recipient),
       createFigure("Log entry", batch.log_index),
-      ...Object.entries(batch.input_dates).map(([table, dates]) => createFigure(`${table} as of`, formatInputDates(dates))),
+      ...Object.entries(batch.input_dates).map(([table, dates]) => createFigure(`${table} as of`, formatInputDates(dates, batch.versions[table]))),
       batch.timeline && createFigure("Started", new Date(1000 * batch.timeline.start_time).toLocaleString()),
       batch.timeline && createFigure(isRunning ? "Elapsed" : "Duration", formatDuration(batch.timeline.seconds)),
       isRunning ? createFigure("Tasks", `${batch.finished_task_count} of ${batch.task_count}`) : createFigure("Rounds", batch.rounds),
