@@ -23,6 +23,7 @@
 #include "server/postgres/parameter_types.h"
 #include "server/postgres/system_catalog.h"
 #include "server/sql/template_meaning.h"
+#include "server/worker/isolated_source_read.h"
 
 namespace tercet {
 namespace {
@@ -106,8 +107,8 @@ int main(int argument_count, char** arguments) {
   std::signal(SIGXFSZ, SIG_IGN);  // a file size limit fails the write, as a full disk does
   if (argument_count == 2 && arguments[1] == tercet::kIsolatedCallArgument) {
     return tercet::ServeIsolatedCall(
-        {tercet::kScreenQuery, tercet::kListQueryTables, tercet::kCompareBoundPlans, tercet::kExplainQuery,
-         tercet::postgres::kRunLocalQuery, tercet::postgres::kDescribeFederationQuery,
+        {tercet::kReadSource, tercet::kScreenQuery, tercet::kListQueryTables, tercet::kCompareBoundPlans,
+         tercet::kExplainQuery, tercet::postgres::kRunLocalQuery, tercet::postgres::kDescribeFederationQuery,
          tercet::postgres::kInferParameterTypes});
   }
   tercet::EnableIsolatedCalls();

@@ -65,12 +65,15 @@ void ReadUniqueRanges(TaskDatabase& database, const TableDefinition& table, Sour
 }
 
 // Both return a FROM item with the table's columns, which may be text.
-std::string InspectParquetFile(TaskDatabase& database, const TableDefinition& table, SourceFile& file) {
+std::string InspectParquetFile(TaskDatabase& database, const TableDefinition& table,
+                               const InspectionOptions& options, SourceFile& file) {
   const ParquetSourceReader reader(database, table, file);
   VerifyPageChecksums(database, file.path);
+  file.row_count = reader.CountRows();
+  // DuckDB 1.5.1 overruns its buffers on some corrupt pages in these encodings.
+  if (options.run_isolated_query && reader.HasDeltaEncoding())
+    options.run_isolated_query(reader.FormatDecodingQuery());
   reader.CheckConversions();
-  const RowSet count = database.GetConnection().QueryRows("SELECT count(*) FROM " + reader.FormatRows());
-  file.row_count = std::get<BigInt>(count.rows[0][0]).get_ui();
   return reader.FormatRows();
 }
 
@@ -122,8 +125,9 @@ SourceFile InspectSourceFile(const TableDefinition& table, const std::filesystem
   RunWithDatabase(scratch_directory.empty() ? std::filesystem::temp_directory_path() : scratch_directory, {},
                   [&](TaskDatabase& database) {
                     ReportReadErrors(path, [&] {
-                      const std::string source = IsCsvFile(path) ? InspectCsvFile(database, table, file)
-                                                                 : InspectParquetFile(database, table, file);
+                      const std::string source = IsCsvFile(path)
+                                                     ? InspectCsvFile(database, table, file)
+                                                     : InspectParquetFile(database, table, options, file);
                       if (!table.keys.empty()) SampleKeys(database, table.keys[0], source, file);
                       if (options.reads_unique_ranges) ReadUniqueRanges(database, table, file);
                     });

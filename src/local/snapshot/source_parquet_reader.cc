@@ -149,6 +149,38 @@ bool ParquetSourceReader::HasMetadata(std::string_view function, std::string_vie
   return !database_.GetConnection().QueryRows(sql).rows.empty();
 }
 
+uint64_t ParquetSourceReader::CountRows() const {
+  const RowSet count =
+      database_.GetConnection().QueryRows("SELECT count(*) FROM " + FormatReaderCall(file_.path));
+  const uint64_t row_count = std::get<BigInt>(count.rows[0][0]).get_ui();
+  std::vector<std::string> flat_names = {"NULL"};
+  for (const SourceColumn& column : columns_) {
+    if (column.element > 0 && column.type.kind != TypeKind::kOther)
+      flat_names.push_back(QuoteString(column.name));
+  }
+  if (HasMetadata("parquet_file_metadata", fmt::format("num_rows > {}", row_count)) ||
+      HasMetadata(
+          "parquet_metadata",
+          fmt::format("path_in_schema IN ({}) AND num_values <> row_group_num_rows", JoinSql(flat_names)))) {
+    throw UserError(
+        fmt::format("{}: the file is corrupt, because the row counts in its footer disagree; export or "
+                    "copy it again",
+                    file_.path));
+  }
+  return row_count;
+}
+
+bool ParquetSourceReader::HasDeltaEncoding() const {
+  return HasMetadata("parquet_metadata", "encodings LIKE '%DELTA%'");
+}
+
+std::string ParquetSourceReader::FormatDecodingQuery() const {
+  std::vector<std::string> values;
+  values.reserve(columns_.size());
+  for (const SourceColumn& column : columns_) values.push_back(column.sql);
+  return fmt::format("SELECT max(hash({})) FROM {} AS file", JoinSql(values), FormatReaderCall(file_.path));
+}
+
 void ParquetSourceReader::CheckConversions() const {
   CheckDecimalPrecisions();
   CheckTexts();

@@ -16,6 +16,11 @@ class ParquetSourceReader {
   // Throws UserError if neither the file nor its partition values have a column, or if the file has it twice.
   ParquetSourceReader(TaskDatabase& database, const TableDefinition& table, const SourceFile& file);
 
+  // Throws UserError if the counts in the file's footer disagree.
+  uint64_t CountRows() const;
+  bool HasDeltaEncoding() const;
+  // A query with a small result, which decodes every value of the table's columns.
+  std::string FormatDecodingQuery() const;
   // Throws UserError naming the row, the column and the first value that its conversion would change.
   void CheckConversions() const;
   // A FROM item with the table's columns in the schema's types, under their positional names.

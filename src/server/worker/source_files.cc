@@ -10,6 +10,7 @@
 #include "local/snapshot/source_integrity.h"
 #include "local/snapshot/source_paths.h"
 #include "server/storage/checksummed_store.h"
+#include "server/worker/isolated_source_read.h"
 
 namespace tercet {
 namespace {
@@ -72,6 +73,9 @@ SourceFileService::SourceFileService(Transport& transport, const NodeConfig& con
     CheckSourcePath(request.path);
     InspectionOptions options = request.options;
     options.scratch_directory = upload_directory_;
+    options.run_isolated_query = [&](const std::string& sql) {
+      ReadSourceInChild(request.path, sql, upload_directory_);
+    };
     return InspectSourceFile(federation_.tables.at(request.table), request.path, request.csv_format, options);
   });
   expiry_thread_ = std::jthread([this](const std::stop_token& stop_token) {

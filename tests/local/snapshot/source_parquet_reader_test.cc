@@ -177,6 +177,22 @@ TEST_F(ParquetSourceReaderTest, ValidatesEachStringAmongNulls) {
   }
 }
 
+TEST_F(ParquetSourceReaderTest, RefusesAnyChangedRowCountThatWouldDropRows) {
+  WriteRow("range AS v FROM range(33)", "COMPRESSION uncompressed");
+  const std::string bytes = ReadFile(path_);
+  const std::string count_field = "\x16\x42";  // an i64 field of 33
+  size_t refusal_count = 0;
+  for (size_t index = 0; (index = bytes.find(count_field, index)) != std::string::npos; ++index) {
+    WriteFileAtomically(path_, std::string(bytes).replace(index + 1, 1, 1, 0x40));
+    try {
+      EXPECT_EQ(InspectSourceFile(ParseSchema("CREATE TABLE t (v BIGINT)").at("t"), path_).row_count, 33);
+    } catch (const UserError&) {
+      ++refusal_count;
+    }
+  }
+  EXPECT_EQ(refusal_count, 2);  // of the column chunk and of the row group
+}
+
 TEST_F(ParquetSourceReaderTest, MatchesColumnsByTheirNamesInTheFile) {
   WriteRow("{v: [1], w: 2} AS nested, 3 AS xyz1, 4 AS xyz2, 5 AS v");
   ReplaceBytes("xyz2", "XYZ1");

@@ -60,3 +60,8 @@ def case_intact_integer_file(federation: Federation) -> None:
 def case_intact_string_file(federation: Federation) -> None:
     """The unchanged file of strings crashes no worker."""
     check_file(federation, STRING_FILE, "VARCHAR", 416, 0)
+
+
+def case_parquet_page_with_corrupt_delta_block(federation: Federation) -> None:
+    """A DELTA_BYTE_ARRAY page on which DuckDB overruns a buffer crashes no worker."""
+    check_file(federation, STRING_FILE, "VARCHAR", 362, 0x01)
