@@ -4,7 +4,7 @@ import threading
 import time
 
 import operations
-from support import Federation, check_rows, check_success
+from support import Federation, check_condition, check_rows, check_success, wait_until
 
 SCHEMA = "CREATE TABLE t (k BIGINT, amount DECIMAL(12,{scale})); CREATE TABLE p (k BIGINT);"
 TABLES = """[tables.t]
@@ -29,6 +29,17 @@ def check_delivery_after_pause(federation: Federation, resumes_during_delivery: 
             time.sleep(0.005)
         federation.control_nodes("resume", "b/worker3")
 
+    def adopt_policy(schema: str) -> None:
+        """Waits for the restart of b's coordinator. `doctor` fails there while worker3 is paused."""
+        start_count = log_path.read_text().count("node_started")
+        policy_file = federation.write_policy(schema, TABLES, operations.PARTIES)
+        for name in operations.PARTIES:
+            result = federation.run_command("policy", "accept", policy_file, organization=name)
+            check_success(result, "`policy accept`")
+        has_restarted = wait_until(lambda: log_path.read_text().count("node_started") > start_count, 60)
+        check_condition(has_restarted, "a restart within 60 s", "a timeout")
+        check_success(federation.run_command("snapshot", "list", organization="b"), "`snapshot list`")
+
     # The worker keeps the previous policy for 1 s, so each attempt depends on the machine's load.
     for scale in range(3, 8):
         # The short pause of the coordinator ensures that worker3 is paused during a policy poll.
@@ -36,7 +47,7 @@ def check_delivery_after_pause(federation: Federation, resumes_during_delivery: 
         time.sleep(1.3)
         federation.control_nodes("pause", "b/worker3")
         federation.control_nodes("resume", "b/coordinator")
-        operations.accept_policy(federation, SCHEMA.format(scale=scale), TABLES)
+        adopt_policy(SCHEMA.format(scale=scale))
         if resumes_during_delivery:
             job_count = log_path.read_text().count("snapshot_job_started")
             threading.Thread(target=resume_at_job_start, args=[job_count], daemon=True).start()
