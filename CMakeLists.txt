@@ -66,6 +66,6 @@ add_executable(local_profile benchmarks/local_profile.cc)
 target_link_libraries(local_profile PRIVATE tercet_local_support CLI11::CLI11)
 
 add_executable(differential_tester tests/local/differential_tester.cc)
-target_link_libraries(differential_tester PRIVATE tercet_local_support CLI11::CLI11)
+target_link_libraries(differential_tester PRIVATE tercet_runtime_support CLI11::CLI11)
 
 include(cmake/package.cmake)

@@ -71,3 +71,16 @@ The last 8,000 (seeds 406000 to 406399, at `50368e1`) gave no finding. Each of t
 
 A further 20,000 (from seed 600000, at `ebb9873`) found that the two windows behind `nth_value` could order equal rows differently, which is fixed, and one query that
 exceeded an owner's spill limit. The next 20,000 (from seed 700000, at `e50be56`) gave no finding.
+
+## Queries with one answer although a subplan has several
+
+The generator avoided ties and inexact sums, and so missed the wrong answers that reading the code found. The kinds `invariant` and `cached-index` draw
+those shapes from patterns, and ask only for what every valid result has in common.
+
+| Run | Wrong answers at `c6e175e` | After the fixes |
+| --- | --- | --- |
+| `--kind invariant --first-seed 2000 --seed-count 50` (1,000 queries) | 208: 51 with ties, 19 with `DOUBLE` aggregates, 59 guarded overflows, 79 long strings | 0 |
+| `--kind cached-index --warm-cache --seed-count 24` (24 queries with an index) | 3 | 0 |
+
+The cache's fault needed a batch with only one index: a second one changes the partition count, and with it the entry's name.
+Seed 403385 now passes at `c6e175e` too, so its cause is still unknown.

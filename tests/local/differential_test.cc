@@ -23,6 +23,7 @@ TEST_P(DifferentialTest, MatchesDuckDb) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, DifferentialTest, ::testing::Range<uint64_t>(0, 6));
+INSTANTIATE_TEST_SUITE_P(InvariantSeeds, DifferentialTest, ::testing::Values(8, 9, 18, 19));
 
 }  // namespace
 }  // namespace tercet

@@ -14,6 +14,7 @@
 #include "common/error.h"
 #include "common/files.h"
 #include "tests/local/support/differential/scenario.h"
+#include "tests/runtime/support/warm_cache_batch.h"
 
 namespace tercet {
 namespace {
@@ -23,6 +24,7 @@ struct Options {
   uint64_t seed_count = 1;
   size_t job_count = 1;
   unsigned timeout_seconds = 300;
+  bool warms_cache = false;
   std::optional<ScenarioKind> kind;
   std::optional<size_t> query_index;
   std::optional<std::string> sql;
@@ -77,7 +79,8 @@ class Tester {
     alarm(options_.timeout_seconds);
     setenv("TMPDIR", directory_.GetPath().c_str(), 1);  // so that the parent removes what a crash leaves
     nlohmann::json results;
-    for (const auto& [verdict, detail] : RunScenario(MakeScenario(seed)))
+    for (const auto& [verdict, detail] :
+         RunScenario(MakeScenario(seed), options_.warms_cache ? RunWarmCacheBatch : RunSqlBatch))
       results.push_back({verdict, detail});
     WriteFileAtomically(GetResultPath(seed),
                         results.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
@@ -153,9 +156,14 @@ int main(int argc, char** argv) {
   app.add_option("--seed-count", options.seed_count);
   app.add_option("--jobs", options.job_count, "Seeds to run at once")->check(CLI::PositiveNumber);
   app.add_option("--timeout-seconds", options.timeout_seconds, "Per seed");
+  app.add_flag("--warm-cache", options.warms_cache,
+               "Use the distributed runtime, and run each query in an earlier batch too");
   using enum tercet::ScenarioKind;
-  const std::map<std::string, tercet::ScenarioKind> kinds = {
-      {"secret", kSecret}, {"one-owner", kOneOwner}, {"large", kLarge}, {"invariant", kInvariant}};
+  const std::map<std::string, tercet::ScenarioKind> kinds = {{"secret", kSecret},
+                                                             {"one-owner", kOneOwner},
+                                                             {"large", kLarge},
+                                                             {"invariant", kInvariant},
+                                                             {"cached-index", kCachedIndex}};
   app.add_option("--kind", options.kind, "Of every seed; by default, 6 of 10 seeds are secret")
       ->transform(CLI::CheckedTransformer(kinds));
   app.add_option("--query", options.query_index, "Run only the query with this index")

@@ -10,6 +10,7 @@
 #include "compiler/import/row_constraints.h"
 #include "compiler/import/set_operations.h"
 #include "compiler/import/table_functions.h"
+#include "compiler/passes/determine_results.h"
 #include "plan/expression_traits.h"
 #include "plan/public_database.h"
 
@@ -46,6 +47,9 @@ std::vector<SqlRow> EvaluatePublicRecursion(PlanAnalyzer& analyzer, const Recurs
           BuildSetOperation(builder, SetOperation::kExcept, false, builder.CopyPlan(plan), known_rows);
       plan = builder.AddProject(added.plan, added.columns);
     }
+    Decisions decisions;
+    PassContext context{analyzer, decisions, GetUnusedColumnId(plan)};
+    plan = DeterminePublicResults(plan, context);
     const Aggregate count{.calls = {{.function = Function::kCountStar}}};
     PublicDatabase& database = analyzer.GetDatabase();
     const PlanPtr row_count = MakeNode(count, {plan}, {{GetUnusedColumnId(plan), kBigintType}});

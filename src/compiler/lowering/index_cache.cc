@@ -10,6 +10,7 @@
 #include "compiler/disclosures.h"
 #include "plan/canonical_plan.h"
 #include "plan/hash_seed.h"
+#include "plan/plan_rewriting.h"
 
 namespace tercet {
 namespace {
@@ -29,6 +30,17 @@ uint64_t CountDeclaredKeys(const Catalog& catalog, const PlanPtr& key_list) {
     }
   }
   return key_count;
+}
+
+bool HasDouble(const ExpressionPtr& expression) {
+  return expression->type == kDoubleType || std::ranges::any_of(expression->arguments, HasDouble);
+}
+
+// Such a list may differ between two workers, by their C libraries, or by which zero stands for a group.
+bool DependsOnFloatingPoint(const PlanPtr& key_list) {
+  return std::ranges::any_of(ListNodes(key_list), [](const PlanPtr& node) {
+    return std::ranges::any_of(GetExpressions(node->op), HasDouble);
+  });
 }
 
 // Identifies the grouping by key of the concatenated rows of `layouts`, in any plan.
@@ -59,6 +71,13 @@ uint64_t ChooseStableKeyCount(const Catalog& catalog, const PlanPtr& key_list, u
 Grouping IndexCache::CacheGrouping(const Grouping& grouping, const std::vector<size_t>& layouts) {
   // An index of one partition is too cheap to be worth a stage of its own.
   if (grouping.GetShape().partition_count == 1) return grouping;
+  const BatchPlan& plan = registry_.GetPlan();
+  const auto may_change = [&](size_t layout) {
+    return DependsOnFloatingPoint(plan.relations[plan.layouts[layout].keys].plan);
+  };
+  // The stage of a derived grouping would repeat the whole sort that is not cached.
+  is_disabled_ = is_disabled_ || std::ranges::any_of(layouts, may_change);
+  if (is_disabled_) return grouping;
   const RowOperations rows = context_.GetRows({grouping.GetShape().partition_count, 1});
   std::vector<ValueId> errors;
   errors.reserve(layouts.size());

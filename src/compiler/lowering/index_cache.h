@@ -35,6 +35,7 @@ class IndexCache {
 
   SecureContext& context_;
   InputRegistry& registry_;
+  bool is_disabled_ = false;
   std::map<size_t, Condition> cached_errors_;  // by layout
 };
 

@@ -47,8 +47,7 @@ void CollectCommonResults(const PlanPtr& plan, PassContext& context, ColumnSet& 
   for (const PlanPtr& input : plan->inputs) CollectCommonResults(input, context, results);
 }
 
-}  // namespace
-
+// True for a window without partitions and order that numbers public rows in the order of their listing.
 bool FollowsListingOrder(const PlanPtr& node, PassContext& context) {
   const auto keeps_order = [&](const PlanPtr& source) {
     const auto* window = source->GetIf<Window>();
@@ -59,6 +58,19 @@ bool FollowsListingOrder(const PlanPtr& node, PassContext& context) {
   return node->GetIf<Window>() != nullptr && context.IsPublic(node) &&
          !ReadsLargePublicTable(node, context.analyzer.GetCatalog()) &&
          std::ranges::all_of(ListNodes(node), keeps_order);
+}
+
+}  // namespace
+
+PlanPtr DeterminePublicResults(const PlanPtr& plan, PassContext& context) {
+  return TransformBottomUp(plan, [&](const PlanPtr& node) {
+    const bool is_sort = node->GetIf<Sort>() != nullptr;
+    if ((!is_sort && ListCalls(node).empty()) || !context.IsPublic(node)) return node;
+    const PlanPtr result = MarkReproducibleCalls(node, GetUnreproducibleResults(node));
+    return FollowsListingOrder(result, context)
+               ? result
+               : MakeProjection(BreakNodeTies(result, context), node->columns, {});
+  });
 }
 
 PlanPtr DetermineLocalResults(const PlanPtr& plan, PassContext& context) {
@@ -73,10 +85,9 @@ PlanPtr DetermineLocalResults(const PlanPtr& plan, PassContext& context) {
 }
 
 PlanPtr DetermineAllResults(const PlanPtr& plan, PassContext& context) {
-  const PlanPtr ordered =
-      RewriteKeepingOrder(PruneColumns(plan, GetColumnIds(plan->columns)), [&](const PlanPtr& node) {
-        return FollowsListingOrder(node, context) ? node : BreakNodeTies(node, context);
-      });
+  const PlanPtr ordered = RewriteKeepingOrder(
+      PruneColumns(plan, GetColumnIds(plan->columns)),
+      [&](const PlanPtr& node) { return context.IsPublic(node) ? node : BreakNodeTies(node, context); });
   const ColumnSet sensitive_columns = FindRoundingSensitiveColumns(ordered);
   return TransformBottomUp(ordered, [&](const PlanPtr& node) {
     if (!Intersects(GetUnreproducibleResults(node), sensitive_columns)) return node;

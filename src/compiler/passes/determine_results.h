@@ -14,7 +14,8 @@ PlanPtr DetermineLocalResults(const PlanPtr& plan, PassContext& context);
 // bit matters is reproducible or lies below a barrier.
 PlanPtr DetermineAllResults(const PlanPtr& plan, PassContext& context);
 
-// True for a window without partitions and order that numbers public rows in the order of their listing.
-bool FollowsListingOrder(const PlanPtr& node, PassContext& context);
+// The importer, the analysis of bounds and each owner all evaluate a public subplan. This gives each one
+// result. `plan` must not have been pruned, so that all copies break their ties by the same columns.
+PlanPtr DeterminePublicResults(const PlanPtr& plan, PassContext& context);
 
 }  // namespace tercet

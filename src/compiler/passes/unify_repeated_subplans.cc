@@ -168,11 +168,10 @@ class GraphUnfolder {
     for (size_t index = 0; index < node->inputs.size(); ++index)
       inputs.push_back(UnfoldNode(node->inputs[index], copy->inputs[index]));
     PlanPtr result = ReplaceInputs(copy, std::move(inputs));
-    const bool is_public = context_.IsPublic(result);
-    if (is_public) result = MarkReproducibleCalls(result, GetUnreproducibleResults(result));
-    if ((is_public || repeated_nodes_.contains(node)) && !FollowsListingOrder(result, context_))
+    if (context_.IsPublic(result)) return result;
+    if (repeated_nodes_.contains(node))
       result = MakeProjection(BreakNodeTies(result, context_), result->columns, {});
-    return is_public || !barrier_ids_.contains(node) ? result : MakeBarrier(result, barrier_ids_.at(node));
+    return barrier_ids_.contains(node) ? MakeBarrier(result, barrier_ids_.at(node)) : result;
   }
 
  private:
@@ -183,15 +182,12 @@ class GraphUnfolder {
 
 }  // namespace
 
-PlanPtr UnifyRepeatedSubplans(const PlanPtr& plan, PassContext& context) {
-  Copies candidates = ListNodes(plan);
-  std::erase_if(candidates, std::not_fn(CanHaveSeveralResults));
-  const bool has_public_candidate =
-      std::ranges::any_of(candidates, [&](const PlanPtr& node) { return context.IsPublic(node); });
-  if (!has_public_candidate && candidates.size() < 2) return plan;
+PlanPtr UnifyRepeatedSubplans(const PlanPtr& original, PassContext& context) {
+  PlanPtr plan = DeterminePublicResults(original, context);
+  if (std::ranges::count_if(ListNodes(plan), CanHaveSeveralResults) < 2) return plan;
   const PlanPtr wide_plan = WidenScans(plan, context);
   CopyMerger merger(wide_plan, context);
-  if (!has_public_candidate && !merger.HasCopies()) return plan;
+  if (!merger.HasCopies()) return plan;
   // Pruning leaves each shared node the columns that any of its parents needs.
   const PlanPtr graph = PruneColumns(merger.MergeCopies(wide_plan), GetColumnIds(plan->columns));
   const PlanPtr tree = CopyWithFreshIds(graph, context.next_column_id);

@@ -5,16 +5,13 @@
 // - A limit or a window breaks its ties by the columns that any of its copies needs.
 // - Floating-point aggregates with the same input and groups become one, below a barrier (barriers.h), if the
 //   last bit of a common call matters.
-//
-// A public subplan always counts as repeated: the compiler evaluates it for its bounds, and so does each
-// owner.
 #pragma once
 
 #include "compiler/passes/pass_context.h"
 
 namespace tercet {
 
-// `plan` must not have been pruned.
-PlanPtr UnifyRepeatedSubplans(const PlanPtr& plan, PassContext& context);
+// `original` must not have been pruned.
+PlanPtr UnifyRepeatedSubplans(const PlanPtr& original, PassContext& context);
 
 }  // namespace tercet

@@ -9,6 +9,8 @@ namespace {
 
 using Strings = std::vector<std::string>;
 
+constexpr size_t kMaxFewKeys = 12;
+
 // In every row, p + q = 100. Most amounts are no dyadic numbers, and those of a key often cancel. `big`
 // overflows when it is multiplied by 100 exactly in the rows that are not valid, whose key is in no other
 // table.
@@ -28,9 +30,20 @@ const std::map<std::string, Strings>& GetPatterns() {
       {"consistent",
        {"WITH r AS MATERIALIZED (<relation>) <check>", "WITH r AS MATERIALIZED (<relation>) <check>",
         "WITH r AS MATERIALIZED (<relation>) <check>", "WITH r AS MATERIALIZED (<tied>) <sum_check>",
+        "SELECT max(n) FROM (SELECT count(DISTINCT a) n FROM (SELECT g, <call> OVER (PARTITION BY g) a FROM "
+        "<rows>) GROUP BY g)",
+        "WITH RECURSIVE r AS MATERIALIZED (FROM lookup ORDER BY tie LIMIT 2), s(v, n) AS (SELECT p, 0 FROM r "
+        "UNION ALL SELECT v, n + 1 FROM s WHERE n < 1) SELECT (SELECT sum(v) FROM s) + 2 * (SELECT sum(q) "
+        "FROM r)",
         "SELECT count(*) > 0, <reads_b> FROM (SELECT k, <sibling> b FROM t GROUP BY k HAVING sum(amount) = "
         "(SELECT max(s) FROM (SELECT sum(amount) s FROM t GROUP BY k)))"}},
-      {"relation", {"<rounded>", "<rounded>", "<tied>"}},
+      {"relation", {"<nested>", "<rounded>", "<rounded>", "<tied>"}},
+      {"nested",
+       {"SELECT min(k) k, sum(a / 7) a, max(b) b FROM (<tied>) GROUP BY ()",
+        "SELECT k, a, b FROM (<rounded>) ORDER BY a > 1 LIMIT 3",
+        "SELECT k, sum(a) OVER (ORDER BY b) a, b FROM (<rounded>)",
+        "SELECT x.k, a, b FROM (<rounded>) x LEFT JOIN (SELECT id FROM lookup) ON id = x.k",
+        "FROM (<rounded>) UNION ALL SELECT k, a, b FROM (<tied>)"}},
       {"rows",
        {"t", "t", "t", "u", "lookup", "(FROM t WHERE status = 'valid')", "(FROM t UNION ALL FROM u)",
         "(SELECT t.* FROM t, lookup WHERE t.k = lookup.id)"}},
@@ -70,6 +83,12 @@ const std::map<std::string, Strings>& GetPatterns() {
         "SELECT count(n), <reads_b> FROM (SELECT b, (SELECT count(*) FROM u WHERE u.g < a) n FROM r)",
         "SELECT count(*), <reads_b> FROM r WHERE a IN (SELECT a FROM r)",
         "SELECT count(*), <reads_b> FROM r x WHERE EXISTS (FROM r y WHERE y.k = x.k AND y.a = x.a)",
+        "SELECT count(*) FILTER (x.a IS NULL OR y.a IS NULL) FROM (SELECT DISTINCT a FROM r) x FULL JOIN "
+        "(SELECT a, max(b) m FROM r GROUP BY a) y ON x.a = y.a AND m > 0",
+        "SELECT count(*), <reads_b> FROM r x WHERE EXISTS (FROM r y WHERE y.a = x.a OR y.k = x.b + 1000)",
+        "SELECT count(*), <reads_b> FROM r x WHERE a <= (SELECT max(a) FROM r y WHERE y.k = x.k)",
+        "SELECT count(DISTINCT m) FILTER (s > 0) FROM (SELECT grouping(k, b) s, max(a) m, median(b) FROM r "
+        "GROUP BY GROUPING SETS ((), (k, b), ()))",
         "SELECT count(*) FROM (SELECT a FROM r EXCEPT SELECT a FROM r WHERE b > 0)",
         "SELECT max(m) FILTER (s = 1) = max(m) FILTER (s = 2), min(n) > 0 FROM (SELECT grouping(k, b) s, "
         "max(a) "
@@ -90,6 +109,17 @@ const std::map<std::string, Strings>& GetPatterns() {
         "SELECT sum(coalesce(a, b) * n) FROM (SELECT a, b, count(*) n FROM r GROUP BY GROUPING SETS ((a), "
         "(b)))",
         "SELECT count(*) FROM r x WHERE 100 - a IN (SELECT b FROM r y WHERE y.k = x.k)"}},
+      {"computed_key", {"k", "k * 2 + 1", "k * 2 + 1"}},
+      {"selection", {"sum(amount) <> 0", "sum(amount) > 0", "arg_max(p, tie) > 50", "sum(p) > 100"}},
+      {"indexed",
+       {"SELECT count(*) FILTER (x <> y) FROM (SELECT min(v) x, max(v) y FROM (SELECT <computed_key> c, "
+        "max(k) v "
+        "FROM t GROUP BY site, c HAVING <selection>) GROUP BY c)",
+        "SELECT count(*) FILTER (v <> w) FROM (SELECT k * 2 + 1 c, max(k) v FROM t GROUP BY site, c HAVING "
+        "<selection>) JOIN (SELECT k * 2 + 1 c, max(k) w FROM u GROUP BY c) USING (c)"}},
+      {"scan",
+       {"SELECT max(v) > 0 FROM (SELECT sum(amount) v FROM t WHERE amount > 0 GROUP BY site, <computed_key>)",
+        "SELECT sum(v) FROM (SELECT <total>(p) v FROM t WHERE <guard> GROUP BY site, <computed_key>)"}},
       {"guard", {"status = 'valid'", "status NOT IN ('unknown', 'void')", "status LIKE 'va%'", "big < 1000"}},
       {"failing", {"big * 100", "big::SMALLINT", "big + 2000000000", "(big * 100)::BIGINT"}},
       {"total", {"sum", "max", "count", "avg"}},
@@ -125,9 +155,15 @@ std::string ExpandPattern(RandomSource& random, std::string text) {
 }
 
 std::string GenerateRows(RandomSource& random, const std::string& table, size_t site, size_t key_count) {
-  const auto row_count = random.DrawOption<size_t>({5, 12, 30, table == "t" ? 200U : 20U});
-  const auto amount = random.DrawOption<std::string>(
-      {"(h % 7 + 1) / 10", "(h % 100003) / 100", "[0.1, 0.2, -0.1, -0.2][1 + range // keys % 4]"});
+  const std::string cancelling_amount =
+      "if(range % keys % 3 = 0, [0.1, 0.2, -0.1, -0.2][1 + range // keys % 4], 1.5)";
+  auto row_count = random.DrawOption<size_t>({5, 12, 30, table == "t" ? 200U : 20U});
+  auto amount = random.DrawOption<std::string>({"(h % 7 + 1) / 10", "(h % 100003) / 100", cancelling_amount});
+  // The order of the additions then decides whether every third key is in a list.
+  if (key_count > kMaxFewKeys) {
+    row_count = 4 * key_count;
+    amount = cancelling_amount;
+  }
   return fmt::format(
       "INSERT INTO {} SELECT {}, range, if(is_void, 999, range % keys), h % 3, h // 3 % 2, 1 + h // 7 % 99, "
       "99 - h // 7 % 99, {}, if(is_void, 'void', 'valid'), if(is_void, 999999999, h % 20), repeat('a', "
@@ -139,15 +175,16 @@ std::string GenerateRows(RandomSource& random, const std::string& table, size_t 
 
 }  // namespace
 
-RandomDataSet GenerateInvariantDataSet(RandomSource& random) {
+RandomDataSet GenerateInvariantDataSet(RandomSource& random, bool builds_indexes) {
   RandomDataSet data_set;
   std::string& toml = data_set.federation_toml;
   toml =
       "schema = 'schema.sql'\ncomputing_parties = ['o0', 'o1', 'o2']\nrecipients = ['o0']\n"
       "[organizations.o0]\n[organizations.o1]\n[organizations.o2]\n[tables.lookup]\npublic = true\n";
-  const size_t key_count = random.DrawBetween(1, 12);
+  const size_t key_count =
+      builds_indexes ? random.DrawBetween(kMaxFewKeys + 1, 40) : random.DrawBetween(1, kMaxFewKeys);
   data_set.data_sql = "-- owner: public\n" + GenerateRows(random, "lookup", 0, key_count);
-  const bool are_keys_visible = random.DrawPercent(40);
+  const bool are_keys_visible = random.DrawPercent(40) && !builds_indexes;
   for (const std::string table : {"t", "u"}) {
     Strings owners;
     Strings sites;
@@ -165,7 +202,8 @@ RandomDataSet GenerateInvariantDataSet(RandomSource& random) {
     if (random.DrawPercent(60)) toml += "keys = [['k']]\n";
     if (random.DrawPercent(50)) toml += "unique = [['id']]\n";
     if (random.DrawPercent(50)) toml += "domains.g = ['0', '1', '2']\n";
-    if (random.DrawPercent(50)) toml += fmt::format("ranges.k = ['0', '{}']\n", table == "t" ? 999 : 12);
+    if (random.DrawPercent(50))
+      toml += fmt::format("ranges.k = ['0', '{}']\n", table == "t" ? 999 : key_count);
     if (are_keys_visible) toml += "visible_to.k = ['o0']\n";
   }
   for (const char* table : {"lookup", "t", "u"})
@@ -174,5 +212,9 @@ RandomDataSet GenerateInvariantDataSet(RandomSource& random) {
 }
 
 std::string GenerateInvariantSelect(RandomSource& random) { return ExpandPattern(random, "<query>"); }
+
+std::string GenerateIndexSelect(RandomSource& random) { return ExpandPattern(random, "<indexed>"); }
+
+std::string GenerateScanSelect(RandomSource& random) { return ExpandPattern(random, "<scan>"); }
 
 }  // namespace tercet

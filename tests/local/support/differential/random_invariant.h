@@ -10,8 +10,13 @@
 namespace tercet {
 
 // The tables `t`, `u` and the public `lookup`, with random rows, owners and declarations.
-RandomDataSet GenerateInvariantDataSet(RandomSource& random);
+// With `builds_indexes` there are more keys, and no organization may see them.
+RandomDataSet GenerateInvariantDataSet(RandomSource& random, bool builds_indexes);
 
 std::string GenerateInvariantSelect(RandomSource& random);
+// A query that matches the owners' rows by an index, and counts those that it matched with another key.
+std::string GenerateIndexSelect(RandomSource& random);
+// A query without an index, which can share the scan of such a query.
+std::string GenerateScanSelect(RandomSource& random);
 
 }  // namespace tercet

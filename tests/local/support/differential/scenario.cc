@@ -15,7 +15,6 @@
 #include "tests/local/support/differential/random_invariant.h"
 #include "tests/local/support/differential/random_select.h"
 #include "tests/local/support/size_bounds.h"
-#include "tests/local/support/sql_batch.h"
 
 namespace tercet {
 namespace {
@@ -63,12 +62,14 @@ void SetDataSet(const RandomDataSet& data_set, Scenario& scenario) {
 }
 
 // Several buckets change the order in which owners add and select their rows.
-void AddInvariantQueries(RandomSource& random, Scenario& scenario) {
-  SetDataSet(GenerateInvariantDataSet(random), scenario);
+void AddInvariantQueries(RandomSource& random, bool builds_indexes, Scenario& scenario) {
+  SetDataSet(GenerateInvariantDataSet(random, builds_indexes), scenario);
   scenario.worker_count = random.DrawOption<size_t>({1, 2, 4});
   scenario.bucket_scale = 10'000;
+  // A second index would change the partition count of the first, and so its name in the cache.
+  if (builds_indexes) scenario.queries.push_back(GenerateIndexSelect(random));
   while (scenario.queries.size() < kScenarioQueryCount)
-    scenario.queries.push_back(GenerateInvariantSelect(random));
+    scenario.queries.push_back(builds_indexes ? GenerateScanSelect(random) : GenerateInvariantSelect(random));
 }
 
 void AddSchemaQueries(RandomSource& random, const DataSetOptions& options, Scenario& scenario) {
@@ -113,8 +114,9 @@ QueryOutcome JudgeResult(const SqlDataSet& data_set, const std::string& sql, con
 
 class ScenarioRunner {
  public:
-  ScenarioRunner(const Scenario& scenario, const std::filesystem::path& directory)
-      : options_(scenario.options),
+  ScenarioRunner(const Scenario& scenario, const std::filesystem::path& directory, BatchRunner run_batch)
+      : run_batch_(run_batch),
+        options_(scenario.options),
         data_set_(LoadSqlDataSet(directory / "federation.toml", directory / "data.sql")),
         federation_(data_set_.catalog.federation, scenario.worker_count) {
     federation_.SetBucketScale(scenario.bucket_scale);
@@ -142,7 +144,7 @@ class ScenarioRunner {
   std::vector<QueryOutcome> RunQueries(const std::vector<std::string>& queries) {
     std::vector<QueryOutcome> outcomes;
     try {
-      const std::vector<SqlResult> results = RunSqlBatch(federation_, catalog_, queries, options_);
+      const std::vector<SqlResult> results = run_batch_(federation_, catalog_, queries, options_);
       for (size_t index = 0; index < queries.size(); ++index)
         outcomes.push_back(JudgeResult(data_set_, queries[index], results[index]));
     } catch (const std::exception& error) {
@@ -157,6 +159,7 @@ class ScenarioRunner {
   }
 
  private:
+  BatchRunner run_batch_;
   CompileOptions options_;
   SqlDataSet data_set_;
   TestFederation federation_;
@@ -179,8 +182,8 @@ Scenario GenerateScenario(uint64_t seed, ScenarioKind kind) {
     const bool has_row_groups = random.DrawPercent(20);
     scenario.worker_count = has_row_groups ? 1 : random.DrawOption<size_t>({2, 4, 8});
     AddSchemaQueries(random, {has_row_groups ? 140'000U : 17'000U, true}, scenario);
-  } else if (kind == ScenarioKind::kInvariant) {
-    AddInvariantQueries(random, scenario);
+  } else if (kind == ScenarioKind::kInvariant || kind == ScenarioKind::kCachedIndex) {
+    AddInvariantQueries(random, kind == ScenarioKind::kCachedIndex, scenario);
   } else if (random.DrawPercent(15) && kind == ScenarioKind::kSecret) {
     AddOptimizerQueries(random, scenario);
   } else {
@@ -188,7 +191,7 @@ Scenario GenerateScenario(uint64_t seed, ScenarioKind kind) {
                      {random.DrawOption<size_t>({3, 8, 8, 12, 12, 50}), kind == ScenarioKind::kOneOwner},
                      scenario);
   }
-  if (random.DrawPercent(50))
+  if (random.DrawPercent(50) || kind == ScenarioKind::kCachedIndex)
     scenario.options.partition_rows = scenario.has_exact_bounds ? random.DrawBetween(8, 40) : 256;
   const auto disabled_percent = random.DrawOption<size_t>({0, 0, 10, 30});
   for (const std::string& pass : ListOptionalPasses()) {
@@ -224,10 +227,10 @@ void WriteScenario(const Scenario& scenario, const std::filesystem::path& direct
   WriteFileAtomically(directory / "queries" / "random.sql", queries);
 }
 
-std::vector<QueryOutcome> RunScenario(const Scenario& scenario) {
+std::vector<QueryOutcome> RunScenario(const Scenario& scenario, BatchRunner run_batch) {
   const TemporaryDirectory directory;
   WriteScenario(scenario, directory.GetPath());
-  return ScenarioRunner(scenario, directory.GetPath()).RunQueries(scenario.queries);
+  return ScenarioRunner(scenario, directory.GetPath(), run_batch).RunQueries(scenario.queries);
 }
 
 }  // namespace tercet

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "compiler/compiler.h"
+#include "tests/local/support/sql_batch.h"
 
 namespace tercet {
 
@@ -30,10 +31,11 @@ struct Scenario {
 };
 
 enum class ScenarioKind {
-  kSecret,     // up to 50 rows per part, at several owners
-  kOneOwner,   // as few rows, all at one owner
-  kLarge,      // one owner's tables, in several segments or row groups
-  kInvariant,  // the queries of random_invariant.h
+  kSecret,       // up to 50 rows per part, at several owners
+  kOneOwner,     // as few rows, all at one owner
+  kLarge,        // one owner's tables, in several segments or row groups
+  kInvariant,    // the queries of random_invariant.h
+  kCachedIndex,  // one query with an oblivious index of several partitions, and others on its table
 };
 
 // Of ten consecutive seeds, six are kSecret.
@@ -55,7 +57,9 @@ struct QueryOutcome {
   std::string detail;  // the refusal, what differs, or the kind of answer
 };
 
+using BatchRunner = decltype(&RunSqlBatch);
+
 // One outcome per query. Does not throw for a failure of the batch, but runs its queries separately then.
-std::vector<QueryOutcome> RunScenario(const Scenario& scenario);
+std::vector<QueryOutcome> RunScenario(const Scenario& scenario, BatchRunner run_batch = RunSqlBatch);
 
 }  // namespace tercet
