@@ -16,6 +16,7 @@
 #include "compiler/passes/release_policy.h"
 #include "compiler/query_tiers.h"
 #include "compiler/search/plan_search.h"
+#include "plan/analysis/nan_sign.h"
 
 namespace tercet {
 namespace {
@@ -50,6 +51,7 @@ class BatchCompiler {
   BatchPlan Compile(const std::vector<QueryText>& texts) {
     for (const QueryText& text : texts) {
       queries_.push_back({.name = text.name});
+      negative_nan_outputs_.emplace_back();
       searches_.push_back(std::make_unique<PlanSearch>(catalog_, database_, options_));
     }
     ForEachAcceptedQuery(
@@ -58,7 +60,7 @@ class BatchCompiler {
     if (options_.defers_plan_refusals) return {.queries = std::move(queries_)};
     if (texts.size() != 1 || queries_.front().refusal) return LowerBatch();
     Trial& trial = searches_.front()->GetBestTrial();
-    queries_.front().columns = trial.lowered.output.columns;
+    SetOutputColumns(0, trial.lowered.output.columns);
     return trial.lowering->TakePlan(std::move(trial.program), std::move(queries_), trial.lowered.layouts);
   }
 
@@ -97,7 +99,16 @@ class BatchCompiler {
     query.disclosures = std::move(exposure.disclosures);
     for (const std::string& table : query.tables) CheckSnapshots(catalog_, table);
     CheckReleasePolicy(imported, options_.recipient, searches_[index]->GetAnalyzer());
+    const ColumnSet negative_nan_columns = FindNegativeNanColumns(imported.root);
+    for (const PlanColumn& column : imported.root->columns)
+      negative_nan_outputs_[index].push_back(negative_nan_columns.contains(column.id));
     return imported;
+  }
+
+  void SetOutputColumns(size_t index, std::vector<OutputColumn> columns) {
+    for (size_t column = 0; column < columns.size(); ++column)
+      columns[column].is_nan_negative = negative_nan_outputs_[index].at(column);
+    queries_[index].columns = std::move(columns);
   }
 
   KeyListUses CountKeyListUses() {
@@ -163,7 +174,7 @@ class BatchCompiler {
         LoweredQuery lowered = lowering.LowerQuery(searches_[index]->GetAnalyzer(), trial.query,
                                                    trial.decisions, &trial.lowered);
         queries_[index].output = outputs.size();
-        queries_[index].columns = lowered.output.columns;
+        SetOutputColumns(index, lowered.output.columns);
         outputs.push_back(lowered.output.value);
         layouts.merge(lowered.layouts);
       });
@@ -181,7 +192,8 @@ class BatchCompiler {
   const CompileOptions& options_;
   PublicDatabase database_;
   std::vector<QueryPlan> queries_;
-  std::vector<std::unique_ptr<PlanSearch>> searches_;  // parallel to `queries_`
+  std::vector<std::vector<bool>> negative_nan_outputs_;  // by query, then by output
+  std::vector<std::unique_ptr<PlanSearch>> searches_;    // parallel to `queries_`
 };
 
 }  // namespace

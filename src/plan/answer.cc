@@ -1,6 +1,7 @@
 #include "plan/answer.h"
 
 #include <array>
+#include <cmath>
 
 namespace tercet {
 namespace {
@@ -44,6 +45,9 @@ Answer DecodeAnswer(const std::vector<OutputColumn>& columns, const ClearColumn&
       const bool is_present = TakeBits(bits, 1) != 0;
       const BigInt encoded = TakeBits(bits, GetEncodedRange(column.type, column.bounds).GetBitWidth());
       values.push_back(is_present ? DecodeValue(encoded, column.type, column.bounds) : SqlValue());
+      if (auto* real = std::get_if<double>(&values.back());
+          column.is_nan_negative && real != nullptr && std::isnan(*real))
+        *real = std::copysign(*real, -1.0);
     }
   }
   return answer;

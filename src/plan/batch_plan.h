@@ -142,6 +142,7 @@ struct OutputColumn {
   std::string name;
   SqlType type;
   ValueBounds bounds;
+  bool is_nan_negative = false;  // see nan_sign.h
 };
 
 struct QueryCost {

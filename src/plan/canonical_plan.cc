@@ -4,9 +4,9 @@
 #include <numeric>
 #include <utility>
 
+#include "plan/analysis/overflow.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
-#include "plan/analysis/overflow.h"
 #include "plan/projection_inlining.h"
 
 namespace tercet {
@@ -33,7 +33,7 @@ PlanPtr MergeFilters(const PlanPtr& plan) {
   const auto* outer = plan->GetIf<Filter>();
   const auto* inner = outer != nullptr ? plan->inputs.front()->GetIf<Filter>() : nullptr;
   // The conjuncts of one predicate have no order, so the inner ones would no longer guard the outer ones.
-  if (inner == nullptr || MustFollowJoins(outer->predicate)) return plan;
+  if (inner == nullptr || CanRaiseError(outer->predicate)) return plan;
   return MakeFilter(plan->inputs.front()->inputs.front(),
                     MakeConjunction({inner->predicate, outer->predicate}));
 }

@@ -52,14 +52,16 @@ std::string PrintRenaming(const std::string& source, const std::vector<PlanColum
 // DuckDB restores a column that is a sort key from that key, which has lost the sign of -0.0.
 std::string PrintSortKey(const ExpressionPtr& key) {
   const std::string text = PrintExpression(key);
-  return key->kind == ExpressionKind::kColumn && key->type == kDoubleType ? fmt::format("({} + 0)", text) : text;
+  return key->kind == ExpressionKind::kColumn && key->type == kDoubleType ? fmt::format("({} + 0)", text)
+                                                                          : text;
 }
 
 // The keys of a call with DISTINCT must be its arguments.
 std::string PrintOrder(const std::vector<SortKey>& keys, bool is_distinct = false) {
   Strings items;
   for (const SortKey& key : keys) {
-    items.push_back(fmt::format("{} {} NULLS {}", is_distinct ? PrintExpression(key.expression) : PrintSortKey(key.expression),
+    items.push_back(fmt::format("{} {} NULLS {}",
+                                is_distinct ? PrintExpression(key.expression) : PrintSortKey(key.expression),
                                 key.is_descending ? "DESC" : "ASC", key.are_nulls_first ? "FIRST" : "LAST"));
   }
   return items.empty() ? "" : " ORDER BY " + JoinWithCommas(items);
@@ -213,15 +215,14 @@ class PlanPrinter {
       return fmt::format("{} FROM {} WHERE {}", PrintPassThrough(node), rows, PrintExpression(predicate));
     };
     PlanPtr source = node.inputs.front();
-    while (source->GetIf<Project>() != nullptr)
-      source = PlanPtr(source->inputs.front());
-    if (source->inputs.empty() || !MustFollowJoins(filter.predicate))
+    while (source->GetIf<Project>() != nullptr) source = PlanPtr(source->inputs.front());
+    if (source->inputs.empty() || !CanRaiseError(filter.predicate))
       return print_filter(inputs[0], filter.predicate);
     // OFFSET keeps DuckDB from pushing a conjunct that can fail below the operators that remove rows.
     std::vector<ExpressionPtr> safe_conjuncts;
     std::vector<ExpressionPtr> failing_conjuncts;
     for (const ExpressionPtr& conjunct : SplitConjunction(filter.predicate))
-      (MustFollowJoins(conjunct) ? failing_conjuncts : safe_conjuncts).push_back(conjunct);
+      (CanRaiseError(conjunct) ? failing_conjuncts : safe_conjuncts).push_back(conjunct);
     return print_filter(
         fmt::format("({} OFFSET 0)", print_filter(inputs[0], MakeConjunction(safe_conjuncts))),
         MakeConjunction(failing_conjuncts));

@@ -118,6 +118,13 @@ std::optional<Operands> SplitDistance(const ExpressionPtr& distance) {
   return Operands{arguments[0], arguments[1]};
 }
 
+bool ComparesInputs(const ExpressionPtr& conjunct, const PlanPtr& join) {
+  if (!IsComparison(conjunct) && !IsCallOf(conjunct, {Function::kIsNotDistinctFrom})) return false;
+  return !GetEquiJoinKeys(MakePredicate(Function::kEqual, conjunct->arguments), join->inputs[0],
+                          join->inputs[1])
+              .left.empty();
+}
+
 bool NeedsMatch(JoinType type, size_t side) {
   return side == 1 ? type != JoinType::kFull : type == JoinType::kInner || type == JoinType::kSemi;
 }

@@ -41,4 +41,8 @@ bool NeedsMatch(JoinType type, size_t side);
 bool HasManyRowsPerKey(const ExpressionPtr& condition, const PlanPtr& left, const PlanPtr& right,
                        PlanAnalyzer& analyzer);
 
+// True if `conjunct` compares a value of each input of `join`. DuckDB evaluates the operands of such a join
+// condition on all rows of the inputs.
+bool ComparesInputs(const ExpressionPtr& conjunct, const PlanPtr& join);
+
 }  // namespace tercet

@@ -139,7 +139,6 @@ ExpressionPtr JoinSplitter::SplitMeasure(const DecomposableCall& measure) {
   if (measure.function != Function::kSum)
     return side ? requirements_[*side].AddMeasure(measure) : SplitKey(argument);
   if (IsConstant(argument, 0) || IsNullConstant(argument)) return measure.EvaluateOnRow();
-  if (!side && IsUnaryPlus(argument)) return SplitProtectedSum(argument);
   // The distance from the origin is its own first operand.
   if (const auto operands = side || CanFail(argument) ? std::nullopt : SplitDistance(argument);
       operands && !AreEqual(operands->front(), argument))

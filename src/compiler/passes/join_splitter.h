@@ -49,13 +49,8 @@ class JoinSplitter {
   ExpressionPtr SplitAddition(const ExpressionPtr& addition);
 
   // These limit the rounding errors that splitting adds to a DOUBLE sum; see join_splitter_rounding.cc.
-  using Operands = std::array<std::vector<ExpressionPtr>, 2>;
   bool CanCancel(const ExpressionPtr& addition) const;
   ExpressionPtr SplitAdditionByHalves(const ExpressionPtr& addition);
-  void CollectSummedOperands(const ExpressionPtr& expression, Operands& operands) const;
-  Operands AddOperandsOfTwoRows(size_t side, const std::vector<ExpressionPtr>& operands,
-                                const ExpressionPtr& filter);
-  ExpressionPtr SplitProtectedSum(const ExpressionPtr& summand);
 
   PlanPtr join_;
   PassContext& context_;

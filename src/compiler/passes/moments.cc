@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "compiler/passes/fixed_point_sums.h"
+#include "compiler/passes/moment_rounding.h"
 #include "plan/expression_traits.h"
 
 namespace tercet {
@@ -27,6 +28,13 @@ ExpressionPtr FindExactOperand(const ExpressionPtr& argument) {
 bool HasExactOperands(const AggregateCall& call) {
   return std::ranges::all_of(
       call.arguments, [](const ExpressionPtr& argument) { return FindExactOperand(argument) != nullptr; });
+}
+
+// True if MomentRounding applies. The extremes of an operand that reads two inputs of a join would make
+// owners share every row.
+bool FollowsRoundings(const AggregateCall& call, const CallRewriter& rewriter) {
+  return rewriter.IsRoundingSensitive() && call.function != Function::kRegrCount && HasExactOperands(call) &&
+         rewriter.IsLocal(MakeFunction(call.function, call.arguments, kDoubleType));
 }
 
 size_t CountOperands(Function function) {
@@ -54,12 +62,16 @@ class Moments {
     const AggregateCall count{Function::kCount, {arguments_.front()}, false, filter_};
     count_ = weight_ ? FinishCall(count, AddSum(MakeInteger(1)), kBigintType)
                      : rewriter.AddCall(count, kBigintType);
+    if (!weight_ && FollowsRoundings(call, rewriter))
+      rounding_.emplace(arguments_, filter_, count_, rewriter);
   }
 
   const ExpressionPtr& GetCount() const { return count_; }
   bool IsExact() const { return std::ranges::count(arguments_, kDoubleType, &Expression::type) == 0; }
+  bool IsRoundingSensitive() const { return rewriter_.IsRoundingSensitive(); }
   ExpressionPtr ComputeMean(size_t index) const {
-    return Divide(ConvertSum(AddSum(operands_[index].integer), {index}), count_);
+    const ExpressionPtr mean = Divide(ConvertSum(AddSum(operands_[index].integer), {index}), count_);
+    return rounding_ ? rounding_->RoundMean(index, mean) : mean;
   }
 
   // NULL unless there are more than `lost_degrees` rows.
@@ -76,9 +88,11 @@ class Moments {
         lost_degrees == 0 ? count_ : MakeSum(count_, MakeInteger(-lost_degrees), kBigintType);
     const ExpressionPtr unit =
         MakeReal(GetPowerOfTen(left.integer->type.scale + right.integer->type.scale).get_d());
-    return ApplyFilter(
+    const ExpressionPtr covariance =
         Divide(ConvertSum(co_moment, {left_index, right_index}),
-               MakeRealFunction(Function::kMultiply, {MakeProduct(count_, degrees, kHugeintType), unit})),
+               MakeRealFunction(Function::kMultiply, {MakeProduct(count_, degrees, kHugeintType), unit}));
+    return ApplyFilter(
+        rounding_ ? rounding_->RoundCovariance(left_index, right_index, covariance, degrees) : covariance,
         MakePredicate(Function::kGreater, {degrees, MakeInteger(0)}));
   }
 
@@ -127,6 +141,7 @@ class Moments {
   std::vector<ExpressionPtr> covariances_;
   ExpressionPtr filter_;
   ExpressionPtr count_;
+  std::optional<MomentRounding> rounding_;
 };
 
 ExpressionPtr Add(const ExpressionPtr& left, const ExpressionPtr& right) {
@@ -193,17 +208,17 @@ ExpressionPtr DecomposeRegression(Function function, const Moments& moments) {
                           {y_mean, MakeRealFunction(Function::kMultiply, {slope, moments.ComputeMean(1)})})});
   }
   const ExpressionPtr y_variance = moments.ComputeCovariance(0, 0);
+  const ExpressionPtr deviations = MultiplyAll(
+      {MakeRealFunction(Function::kSqrt, {x_variance}), MakeRealFunction(Function::kSqrt, {y_variance})});
+  const ExpressionPtr correlation = Divide(covariance, deviations);
   if (function == Function::kRegrR2) {
     return MakeCase({TestZero(x_variance), null, TestZero(y_variance), MakeReal(1),
-                     MakeRealFunction(Function::kMultiply, {slope, Divide(covariance, y_variance)})});
+                     moments.IsRoundingSensitive() ? MultiplyAll({correlation, correlation})
+                                                   : MultiplyAll({slope, Divide(covariance, y_variance)})});
   }
-  // The product of two variances of DOUBLE values can overflow or underflow.
-  if (!moments.IsExact()) {
-    const ExpressionPtr deviations = MakeRealFunction(
-        Function::kMultiply,
-        {MakeRealFunction(Function::kSqrt, {x_variance}), MakeRealFunction(Function::kSqrt, {y_variance})});
-    return MakeCase({TestZero(deviations), not_a_number, Divide(covariance, deviations)});
-  }
+  // This is DuckDB's formula. The product of two variances of DOUBLE values can also overflow or underflow.
+  if (!moments.IsExact() || moments.IsRoundingSensitive())
+    return MakeCase({TestZero(deviations), not_a_number, correlation});
   const ExpressionPtr variances = MakeRealFunction(Function::kMultiply, {x_variance, y_variance});
   return MakeCase({TestZero(variances), not_a_number,
                    Divide(covariance, MakeRealFunction(Function::kSqrt, {variances}))});
@@ -245,7 +260,8 @@ ExpressionPtr RoundPairsLikeDuckDb(const AggregateCall& call, const ExpressionPt
                                    CallRewriter& rewriter) {
   if (!rewriter.IsRoundingSensitive() ||
       (call.function != Function::kVarPop && call.function != Function::kVarSamp &&
-       call.function != Function::kStddevPop))
+       call.function != Function::kStddevPop) ||
+      FollowsRoundings(call, rewriter))
     return result;
   const ExpressionPtr exact = FindExactOperand(call.arguments.front());
   const ExpressionPtr& value = exact ? exact : call.arguments.front();

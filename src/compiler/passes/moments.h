@@ -18,7 +18,7 @@ ExpressionPtr MakeMomentFilter(const AggregateCall& call);
 ExpressionPtr DecomposeMoment(const AggregateCall& call, CallRewriter& rewriter);
 // `result`, which is the value of `call`, but with the roundings of DuckDB's Welford update for two values,
 // if the last bit matters. Their variance is often a decimal tie, as is their stddev_pop, which is half their
-// distance.
+// distance. It returns `result` itself where moment_rounding.h applies.
 ExpressionPtr RoundPairsLikeDuckDb(const AggregateCall& call, const ExpressionPtr& result,
                                    CallRewriter& rewriter);
 // Also accepts the calls of owner_moments.h.

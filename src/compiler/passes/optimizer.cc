@@ -34,6 +34,7 @@
 #include "compiler/passes/limit_ranked_rows.h"
 #include "compiler/passes/match_owner_extremes.h"
 #include "compiler/passes/merge_aggregates.h"
+#include "compiler/passes/move_pair_filters.h"
 #include "compiler/passes/normalize_date_bands.h"
 #include "compiler/passes/place_real_expressions.h"
 #include "compiler/passes/preaggregate.h"
@@ -133,6 +134,7 @@ constexpr std::array kPasses = {
     kSimplifyJoins,
     Pass{"compare_with_quantiles", CompareWithQuantiles},
     kPrune,
+    Pass{"move_pair_filters", MovePairFilters, PassKind::kImproving, kNormalization},
     Pass{"clamp_date_keys", ClampDateKeys},
     // Place. From here on it is settled which operators are secret.
     kReorderJoins,

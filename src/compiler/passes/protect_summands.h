@@ -4,8 +4,7 @@
 //   round(sum(x / d), 2)  ->  round(sum(+(x / d)), 2)
 //
 // SQL leaves open the order of the additions, but not the rounding of each term: sum(x) / d can differ from
-// every result that DuckDB can give. No rewrite factors through a unary plus, except JoinSplitter for three
-// or more terms, where owners would otherwise share every row.
+// every result that DuckDB can give. No rewrite factors through a unary plus.
 #pragma once
 
 #include "compiler/passes/pass_context.h"

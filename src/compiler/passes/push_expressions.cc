@@ -9,6 +9,7 @@
 #include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
 #include "plan/substitution_size.h"
+#include "plan/sweep_condition.h"
 #include "secure/expression_support.h"
 
 namespace tercet {
@@ -117,7 +118,9 @@ class ExpressionPusher {
     if (plan->GetIf<Aggregate>() != nullptr && GetColumns(expression).empty()) return expression;
     const Substitution definitions = GetDefinitions(plan);
     const auto has_definition = [&](ColumnId column) { return definitions.contains(column); };
-    if (!std::ranges::all_of(GetColumns(expression), has_definition) || !CanSubstitute({expression}, definitions)) return nullptr;
+    if (!std::ranges::all_of(GetColumns(expression), has_definition) ||
+        !CanSubstitute({expression}, definitions))
+      return nullptr;
     PlanPtr input = plan->inputs.front();
     const ExpressionPtr pushed = PushInto(input, Substitute(expression, definitions), scope);
     if (!pushed) return nullptr;
@@ -170,10 +173,7 @@ class ExpressionPusher {
 
   // Owners evaluate `expression` under TRY. The error is raised on shares, and only in a row that reaches it.
   ExpressionPtr PushWithDeferredError(PlanPtr& plan, const ExpressionPtr& expression, PushScope scope) {
-    const auto make_try = [](const ExpressionPtr& value) {
-      return MakeFunction(Function::kTry, {value}, value->type);
-    };
-    ExpressionPtr value = make_try(expression);
+    ExpressionPtr value = MakeFunction(Function::kTry, {expression}, expression->type);
     // Any value serves in a row that fails, and NULL would cost a bit in every row.
     if (const ValueBounds bounds = context_.analyzer.GetBounds(plan, expression);
         !bounds.is_nullable && IsExactType(value->type)) {
@@ -182,10 +182,7 @@ class ExpressionPusher {
     }
     value = PushInto(plan, value, scope);
     if (!value) return nullptr;
-    // A hash is never NULL, not even that of NULL.
-    const ExpressionPtr hash = MakeFunction(Function::kHash, {expression}, ParseType("UBIGINT"));
-    const ExpressionPtr has_failed =
-        PushInto(plan, MakePredicate(Function::kIsNull, {make_try(hash)}), scope);
+    const ExpressionPtr has_failed = PushInto(plan, TestForError(expression), scope);
     return has_failed ? MakeErrorGuard(has_failed, value) : nullptr;
   }
 
@@ -193,14 +190,6 @@ class ExpressionPusher {
   bool moves_only_failing_;
   PassContext& context_;
 };
-
-// DuckDB evaluates the operands of such a conjunct on all rows of the inputs of `join`.
-bool ComparesInputs(const ExpressionPtr& conjunct, const PlanPtr& join) {
-  if (!IsComparison(conjunct) && !IsCallOf(conjunct, {Function::kIsNotDistinctFrom})) return false;
-  return !GetEquiJoinKeys(MakePredicate(Function::kEqual, conjunct->arguments), join->inputs[0],
-                          join->inputs[1])
-              .left.empty();
-}
 
 PlanPtr PushFromNode(const PlanPtr& plan, bool moves_only_failing, PassContext& context) {
   if (!context.IsSecret(plan) || plan->GetIf<Union>() != nullptr) return plan;

@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "compiler/passes/join_graph.h"
 #include "plan/analysis/overflow.h"
 #include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
-#include "plan/sweep_condition.h"
 
 namespace tercet {
 namespace {
@@ -95,7 +95,7 @@ class FilterPusher {
   // Returns the rows of `plan` that satisfy `conjuncts`.
   PlanPtr Push(const PlanPtr& plan, Conjuncts conjuncts) {
     const Conjuncts retained = ExtractIf(conjuncts, [&](const ExpressionPtr& conjunct) {
-      return ShieldsConjunct(plan, conjunct) && MustFollowJoins(conjunct, plan, context_.analyzer);
+      return ShieldsConjunct(plan, conjunct) && CanRaiseError(conjunct, plan, context_.analyzer);
     });
     if (!retained.empty()) {
       PlanPtr rows = plan;
@@ -146,13 +146,16 @@ class FilterPusher {
   bool ShieldsConjunct(const PlanPtr& plan, const ExpressionPtr& conjunct) const {
     if (plan->GetIf<Filter>() != nullptr) return true;
     const auto* join = plan->GetIf<Join>();
-    if (join == nullptr || join->type == JoinType::kFull || join->type == JoinType::kMark ||
-        IsConstant(join->condition, 1))
-      return false;
-    if (ReadsOnly(conjunct, GetColumns(plan->inputs[0]))) return join->type != JoinType::kLeft;
-    if (ReadsOnly(conjunct, GetColumns(plan->inputs[1]))) return true;
-    // A many-to-many join needs each comparison of its inputs to bound its pairs.
-    return !HasManyRowsPerKey(join->condition, plan->inputs[0], plan->inputs[1], context_.analyzer);
+    if (join == nullptr || join->type == JoinType::kFull || join->type == JoinType::kMark) return false;
+    if (IsCrossProduct(plan)) {
+      // An uncorrelated EXISTS is a cross product with one row or none.
+      return std::ranges::any_of(plan->inputs, [&](PlanPtr input) {
+        if (Intersects(GetColumns(conjunct), GetColumns(input))) return false;
+        while (input->GetIf<Project>() != nullptr) input = PlanPtr(input->inputs.front());
+        return input->GetIf<Filter>() != nullptr && context_.analyzer.GetRowBound(input) <= 1;
+      });
+    }
+    return join->type != JoinType::kLeft || !ReadsOnly(conjunct, GetColumns(plan->inputs[0]));
   }
 
   // The outputs of `plan` on which a filter commutes with it, as expressions over `input`. std::nullopt if

@@ -99,10 +99,10 @@ void AppendConjuncts(std::vector<ExpressionPtr>& conjuncts, const std::vector<Ex
   const bool has_guard = !conjuncts.empty();
   std::vector<ExpressionPtr> guarded;
   for (const ExpressionPtr& conjunct : later)
-    (has_guard && MustFollowJoins(conjunct) ? guarded : conjuncts).push_back(conjunct);
+    (has_guard && CanRaiseError(conjunct) ? guarded : conjuncts).push_back(conjunct);
   if (guarded.empty()) return;
   // Each earlier conjunct that can raise an error moves into the guard, so that a chain grows linearly.
-  std::erase_if(conjuncts, [](const ExpressionPtr& conjunct) { return MustFollowJoins(conjunct); });
+  std::erase_if(conjuncts, [](const ExpressionPtr& conjunct) { return CanRaiseError(conjunct); });
   conjuncts.push_back(MakeCase({guard, MakeConjunction(std::move(guarded)), MakeBoolean(false)}));
 }
 

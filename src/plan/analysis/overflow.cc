@@ -124,15 +124,15 @@ bool CanRaiseError(const ExpressionPtr& expression, const PlanPtr& input, PlanAn
                        analyzer.GetDatabase());
 }
 
-bool MustFollowJoins(const ExpressionPtr& expression) { return CanRaiseError(expression); }
-
-bool MustFollowJoins(const ExpressionPtr& expression, const PlanPtr& input, PlanAnalyzer& analyzer) {
-  return CanRaiseError(expression, input, analyzer);
-}
-
 ExpressionPtr SuppressErrors(const ExpressionPtr& expression) {
   return CanRaiseError(expression) ? MakeFunction(Function::kTry, {expression}, expression->type)
                                    : expression;
+}
+
+ExpressionPtr TestForError(const ExpressionPtr& expression) {
+  // A hash is never NULL, not even that of NULL.
+  const ExpressionPtr hash = MakeFunction(Function::kHash, {expression}, ParseType("UBIGINT"));
+  return MakePredicate(Function::kIsNull, {MakeFunction(Function::kTry, {hash}, hash->type)});
 }
 
 ExpressionPtr SelectFailingRows(const ExpressionPtr& conjunct) {

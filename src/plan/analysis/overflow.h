@@ -16,12 +16,10 @@ bool CanRaiseError(const ExpressionPtr& expression);
 bool CanRaiseError(const ExpressionPtr& expression, const BoundsByColumn& columns, PublicDatabase& database);
 bool CanRaiseError(const ExpressionPtr& expression, const PlanPtr& input, PlanAnalyzer& analyzer);
 
-// The same test, for a filter.
-bool MustFollowJoins(const ExpressionPtr& expression);
-bool MustFollowJoins(const ExpressionPtr& expression, const PlanPtr& input, PlanAnalyzer& analyzer);
-
 // NULL where `expression` raises an error. Cleartext only.
 ExpressionPtr SuppressErrors(const ExpressionPtr& expression);
+// TRUE where `expression` raises an error, and otherwise FALSE. Cleartext only.
+ExpressionPtr TestForError(const ExpressionPtr& expression);
 // TRUE where `conjunct` holds or raises an error. Cleartext only.
 ExpressionPtr SelectFailingRows(const ExpressionPtr& conjunct);
 

@@ -15,6 +15,7 @@
 #include "secure/expressions/exact_functions.h"
 #include "secure/expressions/fixed_point_functions.h"
 #include "secure/expressions/logic_functions.h"
+#include "secure/expressions/shortest_decimal.h"
 #include "secure/expressions/step_functions.h"
 #include "secure/expressions/string_functions.h"
 #include "secure/expressions/text_expansion.h"
@@ -125,6 +126,9 @@ class Evaluator {
       if (const auto result = EvaluateSteps(rows_, expression, Evaluate(argument, guard)))
         return RecordFailure(*result, guard);
     }
+    if (IsTextOfRoundedDouble(call)) {
+      return EvaluateDoubleText(call, guard);
+    }
     // These look into the arguments, of which an INTERVAL or a list has no form on shares.
     for (const auto expand : {ExpandIntervalFunction, ExpandTextCast}) {
       if (const ExpressionPtr expansion = expand(expression)) {
@@ -204,6 +208,19 @@ class Evaluator {
         HasLargeCircuit(*expression);
     const auto result = LookUpExpression(rows_, database_, expression, columns_, enumerates_ranges);
     return result ? std::optional(RecordFailure(*result, guard)) : std::nullopt;
+  }
+
+  // IsTextOfRoundedDouble(call) holds.
+  SecretValue EvaluateDoubleText(const Expression& call, const Condition& guard) {
+    const SecretValue rounded = Evaluate(call.arguments.front(), guard);
+    if (rounded.constant) {
+      return ApplyFunction(call, {rounded}, guard);
+    }
+    const auto [significand, exponent] = FormatLargeDouble(rows_, rounded);
+    const std::map<ColumnId, SecretValue> parameters = {{0, rounded}, {1, significand}, {2, exponent}};
+    const ExpressionPtr text = FormatRoundedDouble(
+        MakeColumn(0, rounded.type), MakeColumn(1, significand.type), MakeColumn(2, exponent.type));
+    return Evaluator(rows_, database_, parameters, errors_).Evaluate(text, guard);
   }
 
   // CASE or COALESCE. A branch that no row can reach is not evaluated.

@@ -13,21 +13,6 @@
 namespace tercet {
 namespace {
 
-// Appends the `digit_count` decimal digits of `number` as ASCII bytes, the least significant first.
-void AppendDigits(CircuitBuilder& builder, const Word& number, size_t digit_count,
-                  std::vector<Word>& characters) {
-  if (digit_count == 1) {
-    characters.push_back(XorWords(builder, SliceWord(number, 0, 4), MakeConstantWord('0', 8)));
-    return;
-  }
-  const size_t low_count = digit_count / 2;
-  const BigInt power = GetPowerOfTen(low_count);
-  const Word high = DivideByConstant(builder, number, false, power, Rounding::kFloor);
-  AppendDigits(builder, ComputeRemainder(builder, number, high, false, power, GetBitLength(power)), low_count,
-               characters);
-  AppendDigits(builder, high, digit_count - low_count, characters);
-}
-
 // The string encoding of `characters` without leading zeros, but with at least `min_length` bytes.
 Word TrimLeadingZeros(CircuitBuilder& builder, const std::vector<Word>& characters, size_t min_length) {
   Word is_significant;
@@ -42,6 +27,20 @@ Word TrimLeadingZeros(CircuitBuilder& builder, const std::vector<Word>& characte
 }
 
 }  // namespace
+
+void AppendDigits(CircuitBuilder& builder, const Word& number, size_t digit_count,
+                  std::vector<Word>& characters) {
+  if (digit_count == 1) {
+    characters.push_back(XorWords(builder, SliceWord(number, 0, 4), MakeConstantWord('0', 8)));
+    return;
+  }
+  const size_t low_count = digit_count / 2;
+  const BigInt power = GetPowerOfTen(low_count);
+  const Word high = DivideByConstant(builder, number, false, power, Rounding::kFloor);
+  AppendDigits(builder, ComputeRemainder(builder, number, high, false, power, GetBitLength(power)), low_count,
+               characters);
+  AppendDigits(builder, high, digit_count - low_count, characters);
+}
 
 SecretValue FormatMagnitude(const RowOperations& rows, const SecretValue& value) {
   const auto scale = static_cast<size_t>(value.type.scale);

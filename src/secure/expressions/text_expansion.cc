@@ -139,10 +139,25 @@ IntegerFormula FindShortestFraction(const ExpressionPtr& magnitude, const Expres
   return MakeCase(std::move(branches));
 }
 
-// DuckDB prints the shortest digits that identify a DOUBLE, without an exponent below 1e16.
-ExpressionPtr FormatRoundedDouble(const ExpressionPtr& rounded) {
+}  // namespace
+
+ExpressionPtr ExpandTextCast(const ExpressionPtr& call) {
+  if (call->kind != ExpressionKind::kCast || call->type != kVarcharType) return nullptr;
+  const ExpressionPtr& operand = call->arguments.front();
+  return IsCallOf(operand, {Function::kQuantileList}) ? FormatQuantiles(operand) : nullptr;
+}
+
+bool IsTextOfRoundedDouble(const Expression& call) {
+  if (call.kind != ExpressionKind::kCast || call.type != kVarcharType) return false;
+  const ExpressionPtr& rounded = call.arguments.front();
+  if (!IsCallOf(rounded, {Function::kRound}) || rounded->type != kDoubleType) return false;
   const SqlValue digit_count = rounded->arguments.size() == 1 ? BigInt(0) : rounded->arguments.back()->value;
-  if (digit_count < SqlValue(BigInt(0)) || digit_count > SqlValue(BigInt(3))) return nullptr;
+  return digit_count >= SqlValue(BigInt(0)) && digit_count <= SqlValue(BigInt(3));
+}
+
+// DuckDB prints the shortest digits that identify a DOUBLE, without an exponent below 1e16.
+ExpressionPtr FormatRoundedDouble(const ExpressionPtr& rounded, const ExpressionPtr& significand,
+                                  const ExpressionPtr& exponent) {
   const ExpressionPtr magnitude = MakeFunction(Function::kAbs, {rounded}, kDoubleType);
   const ExpressionPtr integer_part = MakeFunction(Function::kFloor, {magnitude}, kDoubleType);
   const ExpressionPtr digits = MakeFunction(
@@ -152,8 +167,9 @@ ExpressionPtr FormatRoundedDouble(const ExpressionPtr& rounded) {
       MakeCase({MakePredicate(Function::kEqual, {digits, MakeText("")}), MakeText("0"), digits});
   const ExpressionPtr integer = MakeCast(IntegerFormula(integer_part).expression, kVarcharType);
   const ExpressionPtr finite_text =
-      MakeErrorGuard(MakePredicate(Function::kGreaterEqual, {magnitude, MakeDouble(1e16)}),
-                     Concatenate(integer, Concatenate(MakeText("."), fraction)), kBoundExceededMessage);
+      MakeCase({MakePredicate(Function::kGreaterEqual, {magnitude, MakeDouble(1e16)}),
+                Concatenate(significand, Concatenate(MakeText("e+"), MakeCast(exponent, kVarcharType))),
+                Concatenate(integer, Concatenate(MakeText("."), fraction))});
   // The reciprocal shows the sign of -0.0, and the value itself that of -inf.
   const ExpressionPtr reciprocal = MakeFunction(Function::kDivide, {MakeDouble(1), rounded}, kDoubleType);
   const ExpressionPtr is_negative = MakePredicate(
@@ -161,16 +177,6 @@ ExpressionPtr FormatRoundedDouble(const ExpressionPtr& rounded) {
   return Concatenate(MakeCase({is_negative, MakeText("-"), MakeText("")}),
                      MakeCase({MakePredicate(Function::kIsNan, {rounded}), MakeText("nan"),
                                MakePredicate(Function::kIsInf, {rounded}), MakeText("inf"), finite_text}));
-}
-
-}  // namespace
-
-ExpressionPtr ExpandTextCast(const ExpressionPtr& call) {
-  if (call->kind != ExpressionKind::kCast || call->type != kVarcharType) return nullptr;
-  const ExpressionPtr& operand = call->arguments.front();
-  if (IsCallOf(operand, {Function::kQuantileList})) return FormatQuantiles(operand);
-  return IsCallOf(operand, {Function::kRound}) && operand->type == kDoubleType ? FormatRoundedDouble(operand)
-                                                                               : nullptr;
 }
 
 ExpressionPtr ExpandTextFunction(const ExpressionPtr& call) {

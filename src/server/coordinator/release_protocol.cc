@@ -10,6 +10,7 @@ nlohmann::json SerializeColumn(const OutputColumn& column) {
           {"is_nullable", bounds.is_nullable},
           {"minimum", SqlValue(bounds.range.minimum)},
           {"maximum", SqlValue(bounds.range.maximum)},
+          {"is_nan_negative", column.is_nan_negative},
           {"max_length", bounds.max_length},
           {"domain", bounds.domain ? nlohmann::json(*bounds.domain) : nlohmann::json()}};
 }
@@ -22,7 +23,7 @@ OutputColumn DeserializeColumn(const nlohmann::json& json) {
     bounds.domain =
         std::make_shared<const std::vector<SqlValue>>(json.at("domain").get<std::vector<SqlValue>>());
   }
-  return {json.at("name"), json.at("type"), std::move(bounds)};
+  return {json.at("name"), json.at("type"), std::move(bounds), json.value("is_nan_negative", false)};
 }
 
 }  // namespace

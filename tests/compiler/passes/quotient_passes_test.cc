@@ -109,7 +109,7 @@ TEST(QuotientPassesTest, OwnersShareOneRowPerKey) {
   PlanAnalyzer& analyzer = checker.GetAnalyzer();
   for (const std::string call :
        {"avg(100 * cost / birth_year)", "max(cost / (birth_year - 1980))", "sum(birth_year / cost)",
-        "round(sum(cost / birth_year), 2)", "sum(cost / birth_year * days)", "sum(days * birth_year / 100)",
+        "round(sum(cost / 7), 2)", "sum(cost / birth_year * days)", "sum(days * birth_year / 100)",
         "stddev(cost / 7)", "corr(cost / 7, days)"}) {
     const Query query = SumInFixedPoint(
         checker.Optimize("SELECT " + call + " FROM visits JOIN patients USING (patient_id) GROUP BY region"),

@@ -32,6 +32,42 @@ SELECT sum(month(date_trunc('month', p.due)) * tier), max(month(date_trunc('mont
 -- query: comparison_date_unit
 SELECT count(*) FROM postings p JOIN accounts a USING (account) WHERE date_part(p.unit, DATE '2026-01-01') > tier;
 
+-- query: pair_inequality_product
+SELECT count(*) FROM postings p JOIN limits l USING (account) WHERE p.amount * 100 > low;
+
+-- query: pair_inequality_key_product
+SELECT count(*) FROM postings p JOIN limits l USING (account) WHERE p.account * 1000 > low;
+
+-- query: pair_inequality_date_sum
+SELECT count(*) FROM postings p JOIN limits l USING (account) WHERE (p.due + 30 - DATE '2026-01-01') > low;
+
+-- query: pair_interval_key_product
+SELECT count(*) FROM postings p JOIN limits l USING (account) WHERE p.account * 1000 BETWEEN low AND high;
+
+-- query: pair_interval_date_sum
+SELECT count(*) FROM postings p JOIN limits l USING (account) WHERE (p.due + 30 - DATE '2026-01-01') BETWEEN low AND high;
+
+-- query: pair_interval_product
+SELECT count(*) FROM postings p JOIN limits l USING (account) WHERE p.amount * 100 BETWEEN low AND high;
+
+-- query: pair_inequality_in_groups_cast
+SELECT l.account, sum(amount) FROM postings p JOIN limits l USING (account) WHERE high >= p.code::INTEGER GROUP BY 1;
+
+-- query: pair_equality_logarithm
+SELECT count(*) FROM postings p JOIN limits l USING (account) WHERE ln(p.amount) = low;
+
+-- query: pair_equality_key_product
+SELECT count(*) FROM postings p JOIN limits l USING (account) WHERE p.account * 1000 = low;
+
+-- query: pair_equality_date_sum
+SELECT count(*) FROM postings p JOIN limits l USING (account) WHERE (p.due + 30 - DATE '2026-01-01') = low;
+
+-- query: pair_equality_product
+SELECT count(*) FROM postings p JOIN limits l USING (account) WHERE p.amount * 100 = low;
+
+-- query: pair_difference_date_sum
+SELECT count(*) FROM postings p JOIN limits l USING (account) WHERE (p.due + 30 - DATE '2026-01-01') <> low;
+
 -- query: pair_distance_date_trunc
 SELECT count(*) FROM postings p JOIN limits l USING (account) WHERE abs(month(date_trunc('month', p.due)) - low) < 200;
 
@@ -100,11 +136,23 @@ SELECT sum(date_part(p.unit, DATE '2026-01-01')) FROM accounts a LEFT JOIN posti
 -- query: padded_filter_product
 SELECT count(*) FROM accounts a LEFT JOIN postings p USING (account) WHERE coalesce(p.amount * 100, 0) >= 0;
 
+-- query: mark_filter_key_product
+SELECT count(*) FROM (FROM postings WHERE account IN (1, 2, 3) OR account IN (SELECT account FROM accounts)) p WHERE p.account * 1000 > 1;
+
 -- query: values_semi_join_cast
 SELECT count(*) FROM (FROM postings SEMI JOIN (VALUES (1), (2)) v(account) USING (account)) p WHERE p.code::INTEGER > 1;
 
 -- query: values_join_logarithm
 SELECT sum(ln(p.amount)) FROM postings p JOIN (VALUES (1), (2)) v(account) USING (account) WHERE ln(p.amount) > 1;
+
+-- query: not_exists_date_sum
+SELECT count(*) FROM (FROM postings WHERE NOT EXISTS (FROM accounts)) p WHERE (p.due + 30 - DATE '2026-01-01') > 1;
+
+-- query: scalar_filter_date_trunc
+SELECT count(*) FROM (FROM postings WHERE account < (SELECT max(account) FROM accounts)) p WHERE month(date_trunc('month', p.due)) > 1;
+
+-- query: average_filter_date_unit
+SELECT count(*) FROM (FROM postings WHERE amount > (SELECT avg(amount) FROM postings)) p WHERE date_part(p.unit, DATE '2026-01-01') > 1;
 
 -- query: scalar_filter_sum_product
 SELECT sum(p.amount * 100) FROM (FROM postings WHERE account < (SELECT max(account) FROM accounts)) p;

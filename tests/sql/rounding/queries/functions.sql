@@ -1,5 +1,5 @@
 -- query: exact_results
-SELECT n, floor(sqrt(n * n)), pow(n, 3)::BIGINT, pow(n * n, 0.5) = n, ceil(log2(pow(2, n))), floor(log10(pow(10, n - 20))), floor(exp(ln(n))),
+SELECT n, floor(sqrt(n * n)), pow(n, 3)::BIGINT, pow(n * n, 0.5) = n, ceil(log2(pow(2, n))), floor(log10(pow(10, n - 20))), floor(round(exp(ln(n)), 9)),
        floor(pow(n * n * n, 1 / 3)), floor(ln(n * n * n) / ln(n)), exp(n - n) = 1
 FROM (SELECT sum(basket) // 2 + 2 AS n FROM items GROUP BY basket);
 
@@ -29,3 +29,7 @@ SELECT mode(x), mode(x) FILTER (basket > 99) FROM (SELECT basket, if(basket < 30
 
 -- query: ordered_mode_counts_each_nan_separately
 SELECT mode(x ORDER BY x DESC) FROM (SELECT if(basket < 30, 'nan'::DOUBLE, 2) AS x FROM items);
+
+-- query: floor_of_an_exponential_of_a_logarithm
+-- expect plan refusal: exp or pow of a logarithm
+SELECT floor(exp(ln(n))) FROM (SELECT sum(basket) // 2 + 2 AS n FROM items GROUP BY basket);
