@@ -137,8 +137,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerRequest, batch_id)
 inline constexpr Method<LedgerRequest, std::vector<EgressRow>> kReadLedger{
     MakeWorkerMessageType("worker.read_ledger")};
 
-inline constexpr Method<NoBody, std::string> kGetLedgerId{MakeWorkerMessageType("worker.get_ledger_id")};
-
 // From a worker to its coordinator. The response is the coordinator's policy, unless the request is its hash.
 inline constexpr Method<std::string, std::optional<PolicyDocument>> kFindOtherPolicy{
     {.name = "coordinator.find_other_policy", .sender_roles = {Role::kWorker}}};

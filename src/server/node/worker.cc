@@ -32,7 +32,6 @@ class Worker : public Node {
         source_files_(transport_, config, federation_),
         runtime_(transport_, config, federation_, storage_.GetSegmentStore(), MakeRuntimeOptions(options)) {
     ServeNodeDescription(transport_, federation_, config.state_directory);
-    ServeMethod(transport_, kGetLedgerId, [this](NoBody) { return transport_.GetEgressLedger().GetId(); });
     ServeMethod(transport_, kReadLedger, [this](const LedgerRequest& request) {
       return ReadEgressRows(transport_, request.batch_id);
     });
