@@ -34,7 +34,8 @@ void PolicyChanges::AdoptChange(const LogEntry& entry, const PolicyRecord& recor
   }
   if (!record.voters.contains(parties_[0])) return;
   members_.clear();
-  for (const auto& [name, organization] : histories_[parties_[0]].adoptions.back().vote.document.organizations) {
+  for (const auto& [name, organization] :
+       histories_[parties_[0]].adoptions.back().vote.document.organizations) {
     members_.insert(name);
     if (record.voters.contains(name)) continue;
     // It joins with its own file, whatever it ran as an earlier member.

@@ -42,12 +42,12 @@ class PolicyBinder {
   std::map<std::string, std::optional<ScannedColumns>> read_columns_;  // by text
 };
 
-// Whether no query that is valid under both policies can be affected.
+// Whether no query that is valid under `before` can be affected.
 bool KeepsEveryApproval(const Federation& before, const Federation& after) {
   ScannedColumns columns;
-  for (const auto& [name, table] : after.tables) {
-    if (!before.tables.contains(name)) continue;
-    if (before.tables.at(name).columns.size() != table.columns.size()) return false;
+  for (const auto& [name, table] : before.tables) {
+    if (!after.tables.contains(name) || after.tables.at(name).columns.size() != table.columns.size())
+      return false;
     for (size_t index = 0; index < table.columns.size(); ++index) columns[name].insert(index);
   }
   return KeepsApproval(before, after, columns);

@@ -20,6 +20,16 @@ const PolicyDocument* FindAdoptedPolicy(std::span<const PolicyAdoption> adoption
   return document;
 }
 
+// Whether the file has changed since the node's previous start, other than to a policy that was adopted in
+// its place.
+bool IsFileReplaced(std::span<const PolicyAdoption> adoptions, const PolicySource& source) {
+  std::set<std::string> hashes = {source.previous_file_hash};
+  for (const PolicyAdoption& adoption : adoptions) {
+    if (hashes.contains(adoption.vote.previous_hash)) hashes.insert(adoption.vote.document.policy_hash);
+  }
+  return !source.previous_file_hash.empty() && !hashes.contains(source.file_policy.policy_hash);
+}
+
 bool IsAnswerInTransit(const LoggedBatch& batch, const PolicyAdoption& adoption, int64_t unix_time) {
   return !batch.is_purged && std::ranges::any_of(batch.outcomes, [&](const QueryOutcome& outcome) {
     const int64_t timeout = outcome.confirmation_time >= adoption.unix_time ? kRunningBatchDeliverySeconds
@@ -41,13 +51,13 @@ std::vector<const PolicyDocument*> ListSelectedPolicies(const PolicyChanges& cha
   std::vector<const PolicyDocument*> policies = {&source.file_policy};
   if (running.policy_hash != file_hash && FindAdoptedPolicy(adoptions, running.policy_hash) == nullptr) {
     policies = {&running};  // a restored log lacks its adoption
-  } else if (activation.file_policy_hash == file_hash) {
+  } else if (source.file->HasSeenPolicy(activation.file_policy_hash)) {
     if (const PolicyDocument* adopted = FindAdoptedPolicy(adoptions, activation.policy_hash))
       policies = {adopted};
   }
   // Earlier formats logged no file, so only this node's disk tells whether it was replaced.
   const uint64_t base_index =
-      std::max(activation.base_index, source.is_file_replaced ? activation.format2_index : 0);
+      std::max(activation.base_index, IsFileReplaced(adoptions, source) ? activation.format2_index : 0);
   for (const PolicyAdoption& adoption : adoptions) {
     if (adoption.log_index > base_index && adoption.vote.previous_hash == policies.back()->policy_hash)
       policies.push_back(&adoption.vote.document);

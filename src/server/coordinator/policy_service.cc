@@ -18,6 +18,8 @@ namespace {
 
 constexpr size_t kIdLength = 12;
 constexpr std::chrono::seconds kCarryOverRetryInterval{10};
+constexpr std::chrono::seconds kRestartHoldExtension{3};
+constexpr std::chrono::seconds kMaxRestartHold{30};
 
 // Until then, no carry-over is logged.
 bool HasOtherPolicy(const LogState& state, const std::string& policy_hash) {
@@ -56,7 +58,21 @@ const PolicyDocument* PolicyService::FindDuePolicy(const LogState& state) const 
         return FindRemainingWork(state, context_.organization, policy->policy_hash, std::time(nullptr))
             .has_value();
       });
-  return NeedsRestart(context_.federation, *due) ? due : nullptr;
+  if (!NeedsRestart(context_.federation, *due)) return nullptr;
+  const auto now = std::chrono::steady_clock::now();
+  const std::scoped_lock lock(hold_mutex_);
+  if (!hold_deadline_) hold_deadline_ = now + kMaxRestartHold;
+  return now < *hold_deadline_ && (hold_count_ > 0 || now < hold_end_time_) ? nullptr : due;
+}
+
+std::shared_ptr<void> PolicyService::HoldRestart() {
+  const std::scoped_lock lock(hold_mutex_);
+  ++hold_count_;
+  return {nullptr, [this](void* /*pointer*/) {
+            const std::scoped_lock release_lock(hold_mutex_);
+            --hold_count_;
+            hold_end_time_ = std::chrono::steady_clock::now() + kRestartHoldExtension;
+          }};
 }
 
 bool PolicyService::IsRestartDue() const {
@@ -81,18 +97,28 @@ void PolicyService::FollowAdoptions() {
 void PolicyService::CarryOver() {
   const std::string& policy_hash = running_.policy_hash;
   const auto names = std::views::keys(running_.organizations);
-  CarryOverRecord record{.policy_hash = policy_hash,
-                         .file_policy_hash = source_.file_policy.policy_hash,
-                         .organizations = {names.begin(), names.end()}};
+  CarryOverRecord record{.policy_hash = policy_hash, .organizations = {names.begin(), names.end()}};
+  const bool has_changes =
+      context_.log.ReadState([](const LogState& state) { return state.GetPolicyChanges().HasChanges(); });
+  const std::string present_file_hash =
+      has_changes ? source_.file->ReadPolicyHash() : source_.file_policy.policy_hash;
   CarryOverCandidates candidates;
   bool is_activated = false;
   const bool is_needed = context_.log.ReadState([&](const LogState& state) {
     const PolicyChanges& changes = state.GetPolicyChanges();
-    if (!HasOtherPolicy(state, policy_hash) ||
-        ListSelectedPolicies(changes, context_.organization, source_, running_).back()->policy_hash !=
-            policy_hash)
-      return false;
+    const std::vector<const PolicyDocument*> policies =
+        ListSelectedPolicies(changes, context_.organization, source_, running_);
+    if (!HasOtherPolicy(state, policy_hash) || policies.back()->policy_hash != policy_hash) return false;
     const PolicyActivation& activation = changes.GetActivation(context_.organization);
+    // An edit of the file counts as a replacement at the next start, unless it has the running policy or
+    // precedes an adoption.
+    if (present_file_hash == policy_hash || policies.size() > 1) {
+      record.file_policy_hash = present_file_hash;
+    } else {
+      record.file_policy_hash = source_.file->HasSeenPolicy(activation.file_policy_hash)
+                                    ? activation.file_policy_hash
+                                    : source_.file_policy.policy_hash;
+    }
     std::set<std::string> dissenting_parties = changes.ListDissentingParties(policy_hash);
     dissenting_parties.erase(context_.organization);
     // An adoption that a replaced file overrides must be answered too, or the others would wait for its
@@ -158,6 +184,7 @@ void PolicyService::ConfirmDeparture() const {
 std::optional<PolicyDocument> PolicyService::FindSuccessor(const std::string& policy_hash) const {
   std::set<std::string> predecessors = {running_.policy_hash};
   context_.log.ReadState([&](const LogState& state) {
+    predecessors.insert(state.GetPolicyChanges().GetActivation(context_.organization).file_policy_hash);
     for (const PolicyAdoption& adoption :
          std::views::reverse(state.GetPolicyChanges().ListAdoptions(context_.organization))) {
       if (predecessors.contains(adoption.vote.document.policy_hash))
@@ -182,7 +209,7 @@ std::map<std::string, Organization> PolicyService::ListFormerMembers() const {
       add_members(adoption.vote.document);
   });
   for (auto& [name, organization] : members)
-    AddFormerCertificates(organization, LoadMemberFile(source_.file_directory, name));
+    AddFormerCertificates(organization, LoadMemberFile(source_.file->GetDirectory(), name));
   return members;
 }
 

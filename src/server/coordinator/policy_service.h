@@ -23,6 +23,9 @@ class PolicyService {
   // running one carries over. One thread calls it.
   void FollowAdoptions();
   bool IsRestartDue() const;
+  // Delays a restart, for a limited time, until shortly after the result is destroyed. A restart ends the
+  // PostgreSQL sessions, whose clients do not retry.
+  std::shared_ptr<void> HoldRestart();
 
   // The running policy, if adopted changes lead to it from the different `policy_hash` of a user's file.
   std::optional<PolicyDocument> FindSuccessor(const std::string& policy_hash) const;
@@ -58,6 +61,10 @@ class PolicyService {
   std::atomic<bool> has_unconfirmed_withdrawal_ = false;
   mutable std::mutex mutex_;
   std::set<uint64_t> unjudged_versions_;  // guarded by mutex_
+  mutable std::mutex hold_mutex_;         // guards the following; locked after the log's
+  size_t hold_count_ = 0;
+  std::chrono::steady_clock::time_point hold_end_time_;
+  mutable std::optional<std::chrono::steady_clock::time_point> hold_deadline_;  // set once a restart is due
 };
 
 // Throws EnvironmentError while this organization, or the sequencer's, is between the adoption of a change

@@ -232,12 +232,14 @@ class Coordinator : public Node {
         .submit_batch =
             require_readiness([this](const BatchRequest& request) { return SubmitBatch(request); }),
         .get_status = require_readiness([this](const std::string& batch_id, bool is_long_poll) {
+          const auto hold = is_long_poll ? policy_service_.HoldRestart() : nullptr;
           return status_service_.GetStatus({batch_id, is_long_poll});
         }),
         .list_batches = require_readiness([this] { return status_service_.ListStatuses(); }),
         .cancel_batch = require_readiness(
             [this](const std::string& batch_id) { return status_service_.CancelQueries({batch_id}); }),
         .fetch_answer = require_readiness([this](const std::string& batch_id, const std::string& query_name) {
+          const auto hold = policy_service_.HoldRestart();
           return answers_.FetchAnswer({batch_id, query_name});
         }),
         .list_snapshots = require_readiness([this] { return ListSnapshots(context_); }),

@@ -25,8 +25,9 @@ class RestartableNode : public Node {
         options_(std::move(options)),
         file_federation_(LoadFederation(config.federation_file)),
         state_lock_(config.state_directory),
+        file_(std::make_shared<PolicyFile>(config.federation_file, file_federation_.policy_hash)),
         policies_(config.state_directory),
-        is_file_replaced_(policies_.IsFileReplaced(file_federation_.policy_hash)) {
+        previous_file_hash_(policies_.ReadFileHash()) {
     std::filesystem::permissions(config.state_directory, std::filesystem::perms::owner_all);
     StartServices(policies_.FindCurrentPolicy(file_federation_.policy_hash));
     restart_thread_ = std::jthread([this](const std::stop_token& stop_token) { ServeRestarts(stop_token); });
@@ -53,8 +54,8 @@ class RestartableNode : public Node {
     const Federation federation = MakeFederation(document);
     TransportOptions transport_options = MakeTransportOptions(config_, federation);
     transport_options.tap = options_.tap;
-    const PolicySource source{MakePolicyDocument(file_federation_), config_.federation_file.parent_path(),
-                              is_file_replaced_, [this](const PolicyDocument& next) {
+    const PolicySource source{MakePolicyDocument(file_federation_), file_, previous_file_hash_,
+                              [this](const PolicyDocument& next) {
                                 const std::scoped_lock lock(mutex_);
                                 next_policy_ = next;
                                 restart_requested_.notify_all();
@@ -94,8 +95,9 @@ class RestartableNode : public Node {
   const NodeOptions options_;
   const Federation file_federation_;
   const DirectoryLock state_lock_;
+  const std::shared_ptr<PolicyFile> file_;
   PolicyStore policies_;
-  const bool is_file_replaced_;
+  const std::string previous_file_hash_;
   std::mutex mutex_;
   std::condition_variable_any restart_requested_;
   std::optional<PolicyDocument> next_policy_;

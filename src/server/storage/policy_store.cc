@@ -53,9 +53,9 @@ void PolicyStore::StorePolicy(const PolicyDocument& document) {
   if (!ReadValue(document.policy_hash)) store_.WriteValue(document.policy_hash, SerializePolicy(document));
 }
 
-bool PolicyStore::IsFileReplaced(const std::string& file_policy_hash) const {
-  const std::optional<std::string> hashes = ReadValue(kCurrentKey);
-  return hashes && !hashes->starts_with(file_policy_hash + " ");
+std::string PolicyStore::ReadFileHash() const {
+  const std::string hashes = ReadValue(kCurrentKey).value_or("");
+  return hashes.substr(0, hashes.find(' '));
 }
 
 std::optional<PolicyDocument> PolicyStore::FindCurrentPolicy(const std::string& file_policy_hash) const {

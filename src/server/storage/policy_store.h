@@ -3,19 +3,21 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 
 #include "catalog/federation.h"
 #include "server/storage/checksummed_store.h"
+#include "server/storage/policy_file.h"
 
 namespace tercet {
 
 // How a running node changes its policy.
 struct PolicySource {
-  PolicyDocument file_policy;  // the node's federation file
-  std::filesystem::path file_directory;
-  bool is_file_replaced = false;  // whether the node's previous start had a file with another policy
+  PolicyDocument file_policy;  // the node's federation file, at its start
+  std::shared_ptr<PolicyFile> file;
+  std::string previous_file_hash;  // at the node's previous start; empty if unknown
   // Returns at once. The node is then destroyed, and started again with that policy.
   std::function<void(const PolicyDocument&)> request_restart;
 };
@@ -32,7 +34,8 @@ class PolicyStore {
   std::optional<PolicyDocument> FindPolicy(const std::string& policy_hash) const;
   // Replaces a missing or corrupt copy. Throws EnvironmentError, as does SetCurrentPolicy.
   void StorePolicy(const PolicyDocument& document);
-  bool IsFileReplaced(const std::string& file_policy_hash) const;
+  // As last passed to SetCurrentPolicy; empty if unknown.
+  std::string ReadFileHash() const;
   // The policy that the node last ran instead of its federation file, unless that file has changed since.
   std::optional<PolicyDocument> FindCurrentPolicy(const std::string& file_policy_hash) const;
   // Without `document`, the node runs `file_policy`.

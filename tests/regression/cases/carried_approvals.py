@@ -1,7 +1,7 @@
 """An approval keeps its pins and its size bounds across a change of the policy."""
 
 import operations
-from support import Federation, check_condition, check_rows, check_success
+from support import ALLOW_ROWS, Federation, check_condition, check_rows, check_success, is_refusal
 
 ORGANIZATIONS = ["a", "b", "c", "d"]
 PIN_SCHEMA = "CREATE TABLE t (amount INTEGER); CREATE TABLE watch_list (amount INTEGER);"
@@ -82,3 +82,18 @@ def case_size_bounds_after_prune_and_policy_change(federation: Federation) -> No
     deliver_tables()
     check_success(result := federation.run_query(query_file), "the run after the policy change")
     check_rows(result, [["199800100"]])
+
+
+def case_approval_after_table_is_removed_and_added(federation: Federation) -> None:
+    """After t is removed and added with other columns, `SELECT * FROM t` needs a new approval."""
+    other_schema, other_tables = "CREATE TABLE u (amount INTEGER);", '[tables.u]\nowners = ["b"]\n'
+    tables = other_tables + operations.format_owners("b") + ALLOW_ROWS
+    federation.start_nodes(other_schema + "CREATE TABLE t (region VARCHAR);", tables)
+    federation.load_table("b", "t", "SELECT 'north' AS region")
+    query_file = federation.write_query("SELECT * FROM t")
+    federation.approve_query(query_file, ["b"])
+    operations.accept_policy(federation, other_schema, other_tables)
+    operations.accept_policy(federation, other_schema + "CREATE TABLE t (customer VARCHAR);", tables)
+    federation.load_table("b", "t", "SELECT 'Jane Doe' AS customer")
+    result = federation.run_query(query_file)
+    check_condition(is_refusal(result, "not approved by b"), "a refusal", result)

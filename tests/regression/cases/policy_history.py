@@ -2,7 +2,9 @@
 
 import json
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
+from clients import execute_sql, open_connection
 from operations import (
     OTHER_LIMIT,
     PARTIES,
@@ -227,3 +229,20 @@ def case_lost_recipient_with_released_batch(federation: Federation) -> None:
     check_condition(not is_waiting_for_recipient(), "no further wait", "a wait")
     federation.approve_query(query_file, ["b"])
     check_rows(federation.run_query(query_file), [["1"]])
+
+
+def case_postgres_query_during_adoption(federation: Federation) -> None:
+    """A PostgreSQL client gets the answer of a query that was running when a policy was adopted."""
+    start_approved_sum(federation)
+    federation.control_nodes("kill", "b/worker1")
+    with ThreadPoolExecutor() as executor, open_connection(federation) as connection:
+        rows = executor.submit(execute_sql, connection, SUM_SQL)
+        check_condition(
+            wait_until(lambda: "sql-" in federation.run_command("status").stdout, 60), "a batch", "none"
+        )
+        policy_file = federation.write_policy(SCHEMA, format_owners("b") + OTHER_LIMIT, PARTIES)
+        for name in PARTIES:
+            result = federation.run_command("policy", "accept", policy_file, organization=name)
+            check_success(result, "`policy accept`")
+        federation.control_nodes("restart", "b/worker1")
+        check_condition(rows.result() == [(1,)], "the answer", rows.result())
