@@ -3,7 +3,7 @@
 - **Found by** an independent test of the web page, by a model.
 - **Symptom.** After `purge`, the recipient showed a query that had failed on its data as released.
 - **Cause.** The error class is stored with the answer, and deleted with it.
-- **Fix.** At the recipient, such queries have the state `purged`.
-- **Considered and rejected.** Keeping the error class would not survive the loss of the recipient's disk.
+- **Fix.** The recipient also stores the error class in `failures/`, which `purge` keeps.
+- **Failed attempt.** A new state, `purged`. It broke programs that expect a released query to stay released.
 - **Tests.** `batch_identity.failed_query_after_purge`.
-- **Cost.** A new value of `state`.
+- **Cost.** One small file per such failure. If the recipient loses its disk after the purge, the query shows as released: nobody else may hold the error class.

@@ -19,8 +19,6 @@ std::string FormatQueryState(QueryState state) {
       return "refused";
     case QueryState::kFailed:
       return "failed";
-    case QueryState::kPurged:
-      return "purged";
     case QueryState::kCancelled:
       return "cancelled";
   }

@@ -25,6 +25,10 @@ bool HasPartitionOverflow(const ClearColumn& output) {
   return false;
 }
 
+std::string MakeKey(const LoggedBatch& batch, size_t query) {
+  return fmt::format("{}-{}", batch.storage_key, query);
+}
+
 bool HasRerun(const CoordinatorContext& context, const std::string& batch_id, size_t query) {
   return context.log.ReadState([&](const LogState& state) {
     const LoggedBatch& batch = state.GetBatches().at(batch_id);
@@ -42,7 +46,10 @@ std::optional<LoggedBatch> FindFormat2Rerun(const CoordinatorContext& context, c
 }  // namespace
 
 Answers::Answers(const CoordinatorContext& context)
-    : context_(context), unopened_batches_(context.log), store_(context, "answers") {}
+    : context_(context),
+      unopened_batches_(context.log),
+      store_(context, "answers"),
+      failures_(context.state_directory / "failures", context.file_system) {}
 
 bool Answers::IsOpened(const LoggedBatch& batch, size_t query) const {
   return errors_.contains({batch.log_index, query});
@@ -86,21 +93,31 @@ void Answers::StoreOutcome(const LoggedBatch& batch, size_t query) {
   std::optional<std::string> error;
   bool is_unreadable = false;
   try {
-    const std::optional<PackedAnswer> answer = LoadAnswer(batch, query, &is_unreadable);
+    const std::optional<PackedAnswer> answer = LoadAnswer(batch, query, is_unreadable);
     if (!answer) return;
     error = answer->error;
+    if (error) StoreFailure(MakeKey(batch, query), *error);
   } catch (const UserError& loss) {
     error = loss.what();
   } catch (const std::exception& failure) {
     const std::scoped_lock lock(mutex_);
     stall_reason_ = fmt::format("the release of {} ({})", batch.record->queries[query].name, failure.what());
-    // One file that can be neither read nor replaced must not keep the coordinator from serving.
+    // One unreadable file must not keep the coordinator from serving.
     if (is_unreadable) return;
     throw;
   }
   const std::scoped_lock lock(mutex_);
   errors_[{batch.log_index, query}] = error;
   answer_stored_.notify_all();
+}
+
+void Answers::StoreFailure(const std::string& key, const std::string& error) {
+  try {
+    if (!failures_.ReadRestorableValue(key)) failures_.WriteValue(key, error);
+  } catch (const EnvironmentError& cause) {
+    spdlog::warn("event=failure_not_stored key={} cause={:?}", key,
+                 cause.what());  // the next start repeats it
+  }
 }
 
 // A rerun may wait for other batches, which only a coordinator that is ready can cancel, so this throws
@@ -126,14 +143,20 @@ void Answers::RerunOverflowedQueries() {
   }
 }
 
-std::optional<PackedAnswer> Answers::LoadAnswer(const LoggedBatch& batch, size_t query, bool* is_unreadable) {
-  const std::string key = fmt::format("{}-{}", batch.storage_key, query);
-  if (auto bytes = store_.ReadRestorableValue(key, is_unreadable))
+std::optional<PackedAnswer> Answers::LoadAnswer(const LoggedBatch& batch, size_t query, bool& is_unreadable) {
+  const std::string key = MakeKey(batch, query);
+  if (auto bytes = store_.ReadRestorableValue(key, &is_unreadable))
     return ConvertBody<PackedAnswer>(DecodeBody(Payload(std::move(*bytes))));
   std::optional<PackedAnswer> answer = OpenOutput(batch, query);
   if (!answer) return std::nullopt;
-  store_.WriteBatchValue(batch, key, EncodeBody(*answer).payload.GetBytes());
-  spdlog::info("event=answer_stored batch={} query={}", batch.record->batch_id, query);
+  try {
+    store_.WriteBatchValue(batch, key, EncodeBody(*answer).payload.GetBytes());
+    spdlog::info("event=answer_stored batch={} query={}", batch.record->batch_id, query);
+  } catch (const EnvironmentError& error) {
+    // While the file can be neither read nor replaced, each fetch opens the shares.
+    if (!is_unreadable) throw;
+    spdlog::warn("event=answer_not_replaced key={} cause={:?}", key, error.what());
+  }
   return answer;
 }
 
@@ -162,6 +185,8 @@ std::optional<PackedAnswer> Answers::OpenOutput(const LoggedBatch& batch, size_t
   }
   if (!batch.original_id.empty()) return answer;
   const std::optional<LoggedBatch> rerun = FindFormat2Rerun(context_, batch);
+  // Without a rerun, the overflow was the outcome that an earlier release reported.
+  if (!rerun && batch.format < 3) return answer;
   if (!rerun) {
     const std::scoped_lock lock(mutex_);
     overflowed_queries_[batch.record->batch_id].insert(query);
@@ -169,16 +194,19 @@ std::optional<PackedAnswer> Answers::OpenOutput(const LoggedBatch& batch, size_t
   }
   const QueryOutcome::Kind outcome = rerun->outcomes.at(query).kind;
   if (outcome == QueryOutcome::Kind::kPending) return std::nullopt;
-  return outcome == QueryOutcome::Kind::kCommitted ? LoadAnswer(*rerun, query) : answer;
+  bool is_unreadable = false;
+  return outcome == QueryOutcome::Kind::kCommitted ? LoadAnswer(*rerun, query, is_unreadable) : answer;
 }
 
 void Answers::FillStatus(const LoggedBatch& batch, size_t query, QueryStatus& status) const {
-  const std::scoped_lock lock(mutex_);
-  if (!IsOpened(batch, query)) {
+  if (batch.is_purged) {
+    status.error = failures_.ReadRestorableValue(MakeKey(batch, query));
+  } else if (const std::scoped_lock lock(mutex_); IsOpened(batch, query)) {
+    status.error = errors_.at({batch.log_index, query});
+  } else {
     status.state = QueryState::kRunning;
     return;
   }
-  status.error = errors_.at({batch.log_index, query});
   status.state = status.error ? QueryState::kFailed : QueryState::kReleased;
 }
 
@@ -208,7 +236,8 @@ PackedRows Answers::FetchAnswer(const FetchRequest& request) {
   if (!is_committed && outcome.kind != QueryOutcome::Kind::kPending) {
     throw UserError(fmt::format("{} has no answer: {}", request.query_name, outcome.message));
   }
-  std::optional<PackedAnswer> answer = is_committed ? LoadAnswer(batch, query) : std::nullopt;
+  bool is_unreadable = false;
+  std::optional<PackedAnswer> answer = is_committed ? LoadAnswer(batch, query, is_unreadable) : std::nullopt;
   if (!answer) {
     throw UserError(fmt::format("{} is still running; see `tercet status {}`", request.query_name, name));
   }

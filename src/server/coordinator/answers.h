@@ -49,15 +49,16 @@ class Answers {
  private:
   bool IsOpened(const LoggedBatch& batch, size_t query) const;  // requires mutex_
   void StoreOutcome(const LoggedBatch& batch, size_t query);
+  void StoreFailure(const std::string& key, const std::string& error);
   void RerunOverflowedQueries();
   // std::nullopt if the output reports a partition overflow, so that the answer is that of a rerun.
-  std::optional<PackedAnswer> LoadAnswer(const LoggedBatch& batch, size_t query,
-                                         bool* is_unreadable = nullptr);
+  std::optional<PackedAnswer> LoadAnswer(const LoggedBatch& batch, size_t query, bool& is_unreadable);
   std::optional<PackedAnswer> OpenOutput(const LoggedBatch& batch, size_t query);
 
   const CoordinatorContext& context_;
   BatchWorklist unopened_batches_;  // for OpenCommittedOutputs only
   PurgeableStore store_;
+  ChecksummedStore failures_;  // Answer::error, which a purge must not turn into a release
   mutable std::mutex mutex_;
   mutable std::condition_variable_any answer_stored_;
   // Answer::error of each opened output, by the batch's log index and the query.

@@ -61,14 +61,7 @@ QueryStatus BatchStatusService::DescribeQuery(const LoggedBatch& batch, size_t q
                      .absent_owners = batch.record->queries[query].absent_owners};
   if (outcome.kind == QueryOutcome::Kind::kCommitted) {
     status.rounds = std::ranges::max(outcome.outputs, {}, &StoredOutput::rounds).rounds;
-    if (batch.record->recipient != context_.organization) return status;
-    if (batch.is_purged) {
-      // Whether the output was an answer or an error is deleted with it.
-      status.state = QueryState::kPurged;
-      status.error = "the answer was purged";
-    } else {
-      answers_.FillStatus(batch, query, status);
-    }
+    if (batch.record->recipient == context_.organization) answers_.FillStatus(batch, query, status);
   } else if (outcome.kind != QueryOutcome::Kind::kPending) {
     status.error = outcome.message;
   }

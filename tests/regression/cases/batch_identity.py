@@ -51,12 +51,29 @@ def case_repeated_batch_of_other_submitter_keeps_its_id(federation: Federation) 
 
 
 def case_failed_query_after_purge(federation: Federation) -> None:
-    """`purge` does not turn a failed query into a released one."""
+    """`purge` changes neither a failed query into a released one, nor the reverse."""
     federation.start_nodes(recovery.SCHEMA, recovery.format_tables("b"))
     federation.load_table("b", "t", "SELECT 1 AS id, 700 AS amount")
     query_file = recovery.write_approved_query(federation, "SELECT sum(amount::TINYINT) FROM t", "b")
     result = federation.run_query(query_file, "--batch-id", "night")
     check_condition(is_refusal(result, "has no answer"), "a failure", result)
     check_success(federation.run_command("purge", "night"), "`purge`")
-    state = federation.get_status("night")["queries"][0]["state"]
-    check_condition(state == "purged", "purged", state)
+    sum_file = recovery.write_approved_query(federation, recovery.SUM_SQL, "b")
+    check_rows(federation.run_query(sum_file, "--batch-id", "day"), [["700"]])
+    check_success(federation.run_command("purge", "day"), "`purge`")
+    federation.control_nodes("restart", "a/coordinator")
+    states = [federation.get_status(batch_id)["queries"][0]["state"] for batch_id in ("night", "day")]
+    check_condition(states == ["failed", "released"], ["failed", "released"], states)
+
+
+def case_answer_that_cannot_be_replaced(federation: Federation) -> None:
+    """An answer whose file can be neither read nor replaced is opened from the shares."""
+    federation.start_nodes(recovery.SCHEMA, recovery.format_tables("b"))
+    federation.load_table("b", "t", "SELECT 1 AS id, 7 AS amount")
+    query_file = recovery.write_approved_query(federation, recovery.SUM_SQL, "b")
+    check_rows(federation.run_query(query_file, "--batch-id", "night"), [["7"]])
+    (path,) = (federation.state_directory / "a/state/coordinator/answers").iterdir()
+    path.unlink()
+    path.mkdir()
+    federation.control_nodes("restart", "a/coordinator")
+    check_rows(federation.run_command("fetch", "night", "--format", "csv"), [["7"]])

@@ -39,13 +39,17 @@ def case_layouts_of_release(federation: Federation) -> None:
 def record_c6e175e_rerun(federation: Federation) -> str:
     query_file = recovery.start_with_overflowing_query(federation)
     check_rows(federation.run_query(query_file, "--batch-id", "night"), [["40001"]])
-    # This keeps the archive small.
+    remove_large_files(federation)
+    return f"rerun-of-entry-{federation.get_status('night')['log_index']}"
+
+
+def remove_large_files(federation: Federation) -> None:
+    """Keeps the archive small."""
     version = federation.get_latest_snapshot("b", "t")["version"]
     check_success(federation.run_command("snapshot", "drop", version, organization="b"), "`snapshot drop`")
     wait_until(lambda: not list_state_files(federation, "b/state/*/segments/*"), 30)
     for directory in federation.state_directory.glob("*/state/*/runtime/cache"):
         shutil.rmtree(directory)
-    return f"rerun-of-entry-{federation.get_status('night')['log_index']}"
 
 
 def case_rerun_of_release(federation: Federation) -> None:
@@ -61,3 +65,28 @@ def case_rerun_of_release(federation: Federation) -> None:
     patterns = [f"*/state/coordinator/{name}/*" for name in ("answers", "outputs")]
     is_empty = wait_until(lambda: not list_state_files(federation, *patterns), 60)
     check_condition(is_empty, "no answer and no shares", list_state_files(federation, *patterns))
+
+
+def record_c6e175e_failed_overflow(federation: Federation) -> None:
+    query_file = recovery.start_with_overflowing_query(federation)
+    federation.load_table("b", "u", "SELECT 1 AS amount")
+    federation.control_nodes("kill", "d/worker1")
+    check_success(federation.run_command("submit", query_file, "--batch-id", "night"), "`submit`")
+    # The release's log rejects a rerun after this pruning.
+    federation.load_table("b", "u", "SELECT 2 AS amount", "--keep-last", 1)
+    federation.control_nodes("restart", "d/worker1")
+    result = federation.run_command("fetch", "night", "--wait")
+    check_condition(is_refusal(result, "overflowed"), "a failure", result)
+    remove_large_files(federation)
+
+
+def case_failed_overflow_of_release(federation: Federation) -> None:
+    """A query whose overflow the release reported keeps that outcome when the recipient loses its disk."""
+    restore_state(federation, "c6e175e_failed_overflow")
+    federation.start_nodes(recovery.SCHEMA, recovery.format_tables("b", "c", "d"), recovery.ORGANIZATIONS)
+    federation.wait_for_batch("night", 60)
+    queries = federation.get_status("night")["queries"]
+    federation.control_nodes("wipe", "a/coordinator")
+    federation.wait_for_batch("night", 60)
+    later_queries = federation.get_status("night")["queries"]
+    check_condition(later_queries == queries and queries[0]["state"] == "failed", queries, later_queries)
