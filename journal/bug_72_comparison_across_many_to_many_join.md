@@ -10,5 +10,5 @@
 - **Tests:** `known_bugs.overflow_in_comparison_of_many_to_many_join`; the `pair_*` and `not_exists_*` queries of `tests/sql/guards`, and its
   `matched_rows.sql`.
 - **Cost:** No line of `plan_costs.csv` changed. On the example's full-scale manifests, an equality on `trade_date + 2` went from 1,889 to 1,981 GB.
-  Four inequalities on shifted dates went from 27 to 31 TB to 11 to 24 TB. One on `notional_amount * 2` needed 31 TB, and now exceeds the limit on
+  Four inequalities on shifted dates went from 27 to 31 TB to 11 to 24 TB. One on `notional_amount * 2` went from 31 to 63 TB, and now exceeds the limit on
   shared rows; the default limits refused all five before.

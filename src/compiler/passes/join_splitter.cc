@@ -180,7 +180,8 @@ ExpressionPtr JoinSplitter::SplitProduct(const ExpressionPtr& product) {
         terms.push_back({Multiply(term.value, sum), term.shift + limb.shift});
     }
   }
-  return CombineLimbs(std::move(terms), GetSumType(product->type));
+  const ExpressionPtr sum = CombineLimbs(std::move(terms), GetSumType(product->type));
+  return product->type == kDoubleType ? RestoreNan(sum, factors) : sum;
 }
 
 bool JoinSplitter::IsFreeKey(const ExpressionPtr& expression) const {

@@ -51,6 +51,9 @@ class JoinSplitter {
   // These limit the rounding errors that splitting adds to a DOUBLE sum; see join_splitter_rounding.cc.
   bool CanCancel(const ExpressionPtr& addition) const;
   ExpressionPtr SplitAdditionByHalves(const ExpressionPtr& addition);
+  // `sum` is the factored sum of the DOUBLE products of `factors`. The result is NaN where a product or their
+  // sum would be, although `sum` is infinite.
+  ExpressionPtr RestoreNan(const ExpressionPtr& sum, const Factors& factors);
 
   PlanPtr join_;
   PassContext& context_;

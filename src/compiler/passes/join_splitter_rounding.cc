@@ -1,5 +1,6 @@
 // The methods of JoinSplitter that limit the rounding errors which splitting adds to a DOUBLE sum (I9).
 #include <algorithm>
+#include <limits>
 
 #include "compiler/passes/join_splitter.h"
 #include "plan/expression_traits.h"
@@ -19,6 +20,36 @@ ExpressionPtr JoinSplitter::SplitAdditionByHalves(const ExpressionPtr& addition)
     return MakeRealFunction(Function::kSubtract, {operand, GetUpperHalf(operand)});
   }));
   return MakeSum(upper, lower, kDoubleType);
+}
+
+// Infinity times zero is NaN, and so is the sum of its products with values of both signs.
+ExpressionPtr JoinSplitter::RestoreNan(const ExpressionPtr& sum, const Factors& factors) {
+  ExpressionPtr result = sum;
+  for (const size_t side : {0, 1}) {
+    const ExpressionPtr& factor = factors[side];
+    if (factor == nullptr || IsFreeKey(factor)) continue;
+    const ExpressionPtr real = MakeCast(factor, kDoubleType);
+    const DoubleBounds bounds = context_.analyzer.GetBounds(join_, real).real;
+    if (!bounds.may_be_zero && !bounds.may_be_negative) continue;
+    const auto test_any_row = [&](Function comparison) {
+      return requirements_[side].AddMeasure(
+          {Function::kBoolOr, MakePredicate(comparison, {real, MakeReal(0)})});
+    };
+    for (size_t index = 0; index < factors.size(); ++index) {
+      const ExpressionPtr& other = factors.at(index);
+      if (index == side || other == nullptr || other->type != kDoubleType ||
+          !context_.analyzer.GetBounds(join_, other).real.may_be_nonfinite)
+        continue;
+      const ExpressionPtr value = index < requirements_.size()
+                                      ? requirements_.at(index).AddMeasure({Function::kSum, other})
+                                      : SplitKey(other);
+      result = MakeCase(
+          {MakeConjunction({MakePredicate(Function::kIsInf, {value}), test_any_row(Function::kLessEqual),
+                            test_any_row(Function::kGreaterEqual)}),
+           MakeReal(std::numeric_limits<double>::quiet_NaN()), result});
+    }
+  }
+  return result;
 }
 
 }  // namespace tercet

@@ -153,3 +153,29 @@ def case_last_bit_of_logarithm(federation: Federation) -> None:
     result = federation.run_command("explain", federation.write_query(sql))
     if not is_refusal(result, "of a logarithm"):
         check_rows(federation.run_approved_sql(sql, OWNERS), [["438976.0"]])
+
+
+def check_infinite_products(federation: Federation, terms: Sequence[str]) -> None:
+    """Checks the sum of each of `terms`, which is a multiple of l.x times r.y."""
+    schema = "CREATE TABLE l (k INTEGER, x DOUBLE, n INTEGER); CREATE TABLE r (k INTEGER, y DOUBLE);"
+    tables = (
+        f'[tables.l]\nowners = ["b"]\n{ALLOW_ROWS}[tables.r]\nowners = ["c"]\nunique = [["k"]]\n{ALLOW_ROWS}'
+    )
+    federation.start_nodes(schema, tables)
+    values = "(1, 0), (1, 1), (2, 2), (2, -1), (3, 1), (3, 2), (4, 0), (4, 3)"
+    federation.load_table("b", "l", f"SELECT k, n::DOUBLE AS x, n FROM (VALUES {values}) AS v (k, n)")
+    federation.load_table("c", "r", "SELECT range AS k, if(k = 4, 2, 'inf'::DOUBLE) AS y FROM range(1, 5)")
+    for term in terms:
+        sql = f"SELECT sum({term}) FROM l JOIN r USING (k) GROUP BY k ORDER BY k"
+        result = federation.run_approved_sql(sql, OWNERS)
+        check_rows(result, [["nan"], ["nan"], ["inf"], ["3.0" if "/" in term else "6.0"]])
+
+
+def case_sum_of_products_with_infinity(federation: Federation) -> None:
+    """A sum of products across a join is NaN if an infinite factor meets a zero, or values of both signs."""
+    check_infinite_products(federation, ["x * y", "y * n", "x / 2 * y", "x * (y / 2)"])
+
+
+def case_sum_of_scaled_quotients_with_infinity(federation: Federation) -> None:
+    """Likewise if the other factor is a quotient that reads both sides of the join."""
+    check_infinite_products(federation, ["x / greatest(r.k - 2, 1) * y"])
