@@ -41,10 +41,18 @@ int64_t StringPool::AddString(std::string_view bytes) {
     if (entry->tag == 0) break;
   }
   *entry = {tag, static_cast<uint32_t>(hashes_.size())};
+  return StoreString(bytes, hash);
+}
+
+int64_t StringPool::AddUnindexedString(std::string_view bytes) {
+  return StoreString(bytes, XXH3_64bits(bytes.data(), bytes.size()));
+}
+
+int64_t StringPool::StoreString(std::string_view bytes, uint64_t hash) {
   hashes_.push_back(hash);
   bytes_.append(bytes);
   offsets_.push_back(bytes_.size());
-  return entry->code;
+  return std::ssize(hashes_) - 1;
 }
 
 SqlType GetStoredType(const SqlType& type) { return IsStoredAsText(type) ? kVarcharType : type; }
@@ -82,7 +90,14 @@ void ColumnVector::AppendValues(const ResultColumn& column, size_t row_count) {
 }
 
 void ColumnVector::AppendString(std::optional<std::string_view> text) {
-  values.push_back(text ? strings.AddString(*text) : 0);
+  // Callers fill several vectors row by row, so larger indexes would evict each other from the cache.
+  constexpr size_t kMaxIndexedCount = 4000;
+  if (!text) {
+    values.push_back(0);
+  } else {
+    values.push_back(strings.GetStringCount() < kMaxIndexedCount ? strings.AddString(*text)
+                                                                 : strings.AddUnindexedString(*text));
+  }
   validity.push_back(text ? 1 : 0);
   has_nulls |= !text;
 }

@@ -16,6 +16,8 @@ namespace tercet {
 class StringPool {
  public:
   int64_t AddString(std::string_view bytes);
+  // Gives `bytes` a new code without a lookup.
+  int64_t AddUnindexedString(std::string_view bytes);
   std::string_view GetString(int64_t code) const {
     return {bytes_.data() + offsets_[code], offsets_[code + 1] - offsets_[code]};
   }
@@ -28,6 +30,8 @@ class StringPool {
     uint32_t tag = 0;  // bits of the hash; zero if the entry is unused
     uint32_t code = 0;
   };
+
+  int64_t StoreString(std::string_view bytes, uint64_t hash);
 
   std::string bytes_;
   std::vector<uint64_t> offsets_ = {0};

@@ -5,6 +5,7 @@
 #include <array>
 #include <map>
 #include <optional>
+#include <regex>
 
 #include "common/ascii.h"
 #include "common/duckdb.h"
@@ -165,6 +166,7 @@ std::string GetCanonicalPattern(const SqlType& type) {
   if (type.kind == TypeKind::kDate) return R"(\S*( 00:00:00)?)";
   if (IsFloatingPoint(type)) return R"([+-]?(\d*(\.\d*)?([eE][+-]?\d+)?|(?i:inf|infinity|nan)))";
   if (IsNumberType(type)) return fmt::format(R"([+-]?\d*(\.\d{{0,{}}}0*)?)", type.scale);
+  if (type.name == "INTERVAL") return R"(([^.]|\.\d{0,6}0*(\D|$))*)";
   if (!kFractionDigits.contains(type.name)) return "(?s).*";
   const std::string time =
       fmt::format(R"(\d\d?:\d\d(:\d\d(\.\d{{0,{}}}0*)?)?({}))", kFractionDigits.at(type.name),
@@ -172,6 +174,14 @@ std::string GetCanonicalPattern(const SqlType& type) {
                                               : R"(Z|\+00(:?00)?| UTC|)");
   return type.name.starts_with("TIMESTAMP") ? fmt::format("{}([ T]{})?|-?infinity", kIsoDatePattern, time)
                                             : time;
+}
+
+// The STRUCT or MAP `type` with members that keep the fraction of a number and the time of a date.
+std::string WidenMemberTypes(const SqlType& type) {
+  static const std::regex kExactNumber(
+      R"(\b(U?(TINYINT|SMALLINT|INTEGER|BIGINT|HUGEINT)|DECIMAL\(\d+,\d+\))(?=[,)\[]))");
+  static const std::regex kDate(R"(\bDATE(?=[,)\[]))");
+  return std::regex_replace(std::regex_replace(type.name, kExactNumber, "DOUBLE"), kDate, "TIMESTAMP");
 }
 
 // DuckDB's cast gives infinity for 1e400, and zero for 1e-400.
@@ -201,9 +211,9 @@ std::string FormatExponentCheck(const std::string& text, const SqlType& type) {
   const std::string exponent = fmt::format(
       R"(TRY_CAST(regexp_extract({}, '^[+-]?\d+\.?\d*[eE]([+-]?\d\d?\d?)$', 1) AS INTEGER))", text);
   return fmt::format(
-      R"((strlen(regexp_extract({0}, '\.(\d*?)0*[eE]', 1)) - {1} <= {2} OR {0} ILIKE '0e%') AND )"
+      R"({2} AND )"
       R"((abs(TRY_CAST({0} AS DOUBLE)) < 1e11 OR strlen(regexp_extract({0}, '\.(\d*)', 1)) >= {1}))",
-      text, exponent, type.scale);
+      text, exponent, FormatMatch(FormatWithoutExponent(text), GetCanonicalPattern(type)));
 }
 
 // A TIMESTAMP column uses timestamp_format if it is stated.
@@ -275,6 +285,10 @@ std::string FormatExactnessCheck(const std::string& canonical_text, const SqlTyp
         "coalesce(list_bool_and(list_transform(TRY_CAST({} AS VARCHAR[]), lambda element: element IS NULL OR "
         "coalesce({}, FALSE))), TRUE)",
         canonical_text, FormatPlainCheck("element", *element_type, {.decimal_separator = "."}, ","));
+  }
+  if (type.name.starts_with("STRUCT(") || type.name.starts_with("MAP(")) {
+    check = fmt::format("TRY_CAST(TRY_CAST({0} AS {1}) AS {2}) = TRY_CAST({0} AS {2})", canonical_text,
+                        type.name, WidenMemberTypes(type));
   }
   return check + " AND " + FormatCastCheck(canonical_text, type);
 }
