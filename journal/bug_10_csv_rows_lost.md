@@ -8,4 +8,14 @@
 
 **Tests.** `public_reports.csv_rows_lost_after_split_line_ending`, `public_reports.csv_refused_for_quote_at_part_boundary`, and the seeded `CsvPropertyTest`.
 
-**Cost.** A compressed temporary copy of each file while it is read. TIMING
+**Cost.** A compressed temporary copy of each file while it is read. The workers' CPU seconds for `snapshot add` of five columns, in three alternating runs on a loaded machine:
+
+| File | `c6e175e` | Now |
+| --- | --- | --- |
+| CSV, 2 million rows | 7.7, 7.3, 7.7 | 8.8, 6.8, 9.3 |
+| The same with gzip | 8.6, 9.0, 12.2 | 9.6, 7.4, 10.7 |
+| CSV with dates as `31.12.2026`, 200,000 rows | 9.0, 8.4, 13.3 | 1.4, 1.4, 1.4 |
+| Parquet, 2 million rows | 2.4, 2.2, 2.5 | 2.3, 2.1, 2.9 |
+| The same with delta encodings | 2.0, 2.0, 2.4 | 2.3, 2.2, 2.5 |
+
+The first version took 12 s for the first file, a third of it in the string indexes of columns with many distinct values, which are now skipped.

@@ -63,11 +63,11 @@ void CsvParser::SkipPadding(std::string_view& text) const {
 }
 
 CsvField CsvParser::ParseField(std::string_view& text) {
-  const char* start = text.data();
+  const std::string_view start = text;
   SkipPadding(text);
   if (!text.starts_with('"')) {
     while (!IsAtFieldEnd(text)) text.remove_prefix(1);
-    return {{start, text.data()}, false};
+    return {start.substr(0, start.size() - text.size()), false};
   }
   text.remove_prefix(1);
   const std::string_view value = ParseQuotedText(text);

@@ -35,6 +35,18 @@ struct TotalRow {
   bool is_certain = false;  // it is the last row, and is unlikely to be data
 };
 
+struct Sums {
+  bool has_sum = false;        // some number of the candidates is a sum
+  bool has_only_sums = false;  // each number of the last row is one
+};
+
+// The SQL that computes Sums for some columns.
+struct SumChecks {
+  std::vector<std::string> numbers;  // select items
+  std::string has_sum = "FALSE";
+  std::string has_only_sums = "TRUE";
+};
+
 // Examines the first `row_count` rows.
 class TotalFinder {
  public:
@@ -56,16 +68,16 @@ class TotalFinder {
         QueryRows(fmt::format("SELECT 1 FROM {} WHERE {} LIMIT 1", rows_, FormatMatch(kPossibleLabel)))
             .empty())
       return {};
-    for (const size_t column : std::views::keys(layout_.column_fields)) {
-      if (IsNumberType(table_.columns[column].type)) AddSumChecks(column);
-    }
-    const SqlRow result = QueryRows(fmt::format(
-        "SELECT coalesce(if({}, max(position) FILTER (is_candidate), max(position) FILTER ({})), 0), {} FROM "
-        "(SELECT *, {} OR ({} AND position = {}) AS is_candidate{} FROM {})",
-        has_sum_, FormatMatch(kCertainLabel), has_only_sums_, FormatMatch(kPossibleLabel),
-        is_unlabeled_candidate, row_count_, numbers_, rows_))[0];
-    const uint64_t number = std::get<BigInt>(result[0]).get_ui();
-    const bool has_only_sums = IsSet(result[1]) && !numbers_.empty();
+    const std::string candidates = fmt::format(
+        "(SELECT *, {0} AS has_label, has_label OR ({1} AND position = {2}) AS is_candidate FROM {3})",
+        FormatMatch(kPossibleLabel), is_unlabeled_candidate, row_count_, rows_);
+    const Sums sums = FindSums(candidates);
+    const uint64_t number =
+        std::get<BigInt>(
+            QueryRows(fmt::format("SELECT coalesce(max(position), 0) FROM {} WHERE {}", candidates,
+                                  sums.has_sum ? "is_candidate" : FormatMatch(kCertainLabel)))[0][0])
+            .get_ui();
+    const bool has_only_sums = sums.has_only_sums;
     if (has_likely_label_ && row_count_ > 1 && (has_gap_ || has_only_sums)) return {row_count_, true};
     if (number == row_count_) {
       return {number, has_certain_label_ || has_likely_label_ ||
@@ -86,7 +98,7 @@ class TotalFinder {
     std::string has_gap = "FALSE";
     for (const size_t column : std::views::keys(layout_.column_fields)) {
       words += fmt::format(R"(|\Q{}\E)", NormalizeWords(table_.columns[column].name));
-      has_gap += fmt::format(" OR count({0}) = {1} AND max(position) FILTER ({0} IS NULL) = {2}",
+      has_gap += fmt::format(" OR count({0}) = {1} AND bool_or({0} IS NULL AND position = {2})",
                              GetPositionalName(column), row_count_ - 1, row_count_);
     }
     const SqlRow row = QueryRows(fmt::format(
@@ -107,17 +119,38 @@ class TotalFinder {
     return name;
   }
 
+  // DuckDB's planning time grows faster than the number of aggregates, so each query checks a few columns.
+  Sums FindSums(const std::string& candidates) const {
+    constexpr size_t kColumnsPerQuery = 8;
+    std::vector<size_t> columns;
+    for (const size_t column : std::views::keys(layout_.column_fields)) {
+      if (IsNumberType(table_.columns[column].type)) columns.push_back(column);
+    }
+    Sums sums{.has_only_sums = !columns.empty()};
+    for (size_t first = 0; first < columns.size(); first += kColumnsPerQuery) {
+      SumChecks checks;
+      for (size_t index = first; index < std::min(first + kColumnsPerQuery, columns.size()); ++index)
+        AddSumChecks(columns[index], checks);
+      const SqlRow result =
+          QueryRows(fmt::format("SELECT {}, {} FROM (SELECT *, {} FROM {})", checks.has_sum,
+                                checks.has_only_sums, JoinSql(checks.numbers), candidates))[0];
+      sums.has_sum |= IsSet(result[0]);
+      sums.has_only_sums &= IsSet(result[1]);
+    }
+    return sums;
+  }
+
   // A report rounds each row and the total separately. The errors of n rows add up to about the root of n.
-  void AddSumChecks(size_t column) {
+  void AddSumChecks(size_t column, SumChecks& checks) const {
     std::string is_last_sum =
-        fmt::format("count({}) FILTER (position = {}) = 0", GetPositionalName(column), row_count_);
+        fmt::format("bool_or({} IS NULL AND position = {})", GetPositionalName(column), row_count_);
     for (const Spelling& spelling : ListSpellings(GetPositionalName(column), kDoubleType, format_)) {
-      const std::string name = fmt::format("number_{}", number_count_++);
-      numbers_ += fmt::format(", {0} AS {1}_text, TRY_CAST({1}_text AS DOUBLE) AS {1}",
-                              spelling.canonical_text, name);
+      const std::string name = fmt::format("number_{}", checks.numbers.size());
+      checks.numbers.push_back(
+          fmt::format("{0} AS {1}_text, TRY_CAST({1}_text AS DOUBLE) AS {1}", spelling.canonical_text, name));
       const std::string magnitude = fmt::format("sum(abs({}))", name);
       const std::string digits = fmt::format(
-          R"(max(strlen(regexp_extract({}_text, '\.(\d*[1-9])', 1))) FILTER (NOT is_candidate))", name);
+          R"(max(if(is_candidate, NULL, strlen(regexp_extract({}_text, '\.(\d*[1-9])', 1)))))", name);
       const std::string rounding = fmt::format("least(1.5 * sqrt(count({})) * pow(0.1, {}), {} * {})", name,
                                                digits, kMaxRelativeDeviation, magnitude);
       const auto format_equality = [&](const std::string& total, const std::string& sum,
@@ -125,12 +158,11 @@ class TotalFinder {
         return fmt::format("coalesce(isfinite({0}) AND abs({1} - {2}) <= 1e-9 * {0} + {3}, FALSE)", magnitude,
                            total, sum, tolerance);
       };
-      const std::string tolerance =
-          fmt::format("if({} OR bool_or({}), {}, 0)", has_gap_, FormatMatch(kPossibleLabel), rounding);
+      const std::string tolerance = fmt::format("if({} OR bool_or(has_label), {}, 0)", has_gap_, rounding);
       const std::string last_tolerance =
           has_likely_label_ ? fmt::format("{} * {} / 2", kMaxRelativeDeviation, magnitude) : tolerance;
-      const std::string last_value = fmt::format("arg_max_null({}, position) FILTER (is_candidate)", name);
-      const std::string data_sum = fmt::format("sum({}) FILTER (NOT is_candidate)", name);
+      const std::string last_value = fmt::format("arg_max_null({}, if(is_candidate, position, 0))", name);
+      const std::string data_sum = fmt::format("sum(if(is_candidate, NULL, {}))", name);
       // One total, a total of subtotals and rows, or only subtotals. Any groups of a ledger may add up to
       // zero.
       const std::string is_total =
@@ -138,13 +170,13 @@ class TotalFinder {
           format_equality(last_value, data_sum, last_tolerance);
       const std::string has_subtotals =
           fmt::format("{} AND abs({}) > {}",
-                      format_equality(fmt::format("sum({}) FILTER (is_candidate)", name), data_sum,
+                      format_equality(fmt::format("sum(if(is_candidate, {}, NULL))", name), data_sum,
                                       fmt::format("if({} > 0, {}, 0)", digits, tolerance)),
                       data_sum, rounding);
-      has_sum_ += fmt::format(" OR {} > 0 AND ({} OR {})", magnitude, is_total, has_subtotals);
+      checks.has_sum += fmt::format(" OR {} > 0 AND ({} OR {})", magnitude, is_total, has_subtotals);
       is_last_sum += " OR " + is_total;
     }
-    has_only_sums_ += " AND (" + is_last_sum + ")";
+    checks.has_only_sums += " AND (" + is_last_sum + ")";
   }
 
   TaskDatabase& database_;
@@ -159,11 +191,6 @@ class TotalFinder {
   bool has_likely_label_ = false;
   bool has_name_ = false;  // such as "Total Energies" or the currency ALL, or a second label
   bool has_gap_ = false;   // it is the only row with NULL in some column
-  // SQL.
-  size_t number_count_ = 0;
-  std::string numbers_;                 // select items
-  std::string has_sum_ = "FALSE";       // some number of the candidates is a sum
-  std::string has_only_sums_ = "TRUE";  // each number of the last row is one
 };
 
 }  // namespace
