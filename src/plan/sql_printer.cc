@@ -103,26 +103,107 @@ std::string PrintFrameBound(std::optional<int64_t> offset, const char* unbounded
   return fmt::format("{} {}", std::abs(*offset), *offset < 0 ? "PRECEDING" : "FOLLOWING");
 }
 
-// Up to this many rows of a partition, a reproducible sum over a frame adds its values in ascending order.
-constexpr size_t kMaxSortedPartitionRows = 64;
-constexpr const char* kIsSortedColumn = "\"is sorted\"";
+// The calls of one Window, and the columns that they need in addition to those of its input.
+class WindowCallPrinter {
+ public:
+  explicit WindowCallPrinter(const Window& window) : window_(window) {
+    // Without both clauses, DuckDB 1.5.1 streams the window and repeats rows of a UNION ALL (its issue
+    // 25995).
+    Strings keys;
+    std::ranges::transform(window.partitions, std::back_inserter(keys), PrintSortKey);
+    if (keys.empty()) keys.emplace_back("TRUE");
+    partitions_ = "PARTITION BY " + JoinWithCommas(keys);
+  }
 
-// DuckDB evaluates a call with ORDER BY anew for each frame, unless that is the whole partition.
-bool IsReproducibleFrameSum(const WindowCall& window_call, const Window& window) {
-  const auto& [call, frame] = window_call;
-  const bool covers_partition = !frame.excludes_current_row &&
-                                ((!frame.start && !frame.end) || (frame.is_range && window.order.empty()));
-  return call.is_reproducible && !call.is_distinct && !covers_partition &&
-         (call.function == Function::kSum || call.function == Function::kAvg);
-}
+  std::string PrintWindowCall(const WindowCall& window_call) {
+    const auto& [call, frame] = window_call;
+    const std::string clause = PrintClause(partitions_, window_.order, frame);
+    const bool covers_partition = !frame.excludes_current_row &&
+                                  ((!frame.start && !frame.end) || (frame.is_range && window_.order.empty()));
+    if (call.is_reproducible && !call.is_distinct && !covers_partition) {
+      if (call.function == Function::kSum || call.function == Function::kAvg) return PrintSum(call, clause);
+      if (HasSecondOrderMoments(call.function) && (!frame.start || !frame.end))
+        return PrintMoment(window_call, clause);
+    }
+    return PrintCall(call) + " " + clause;
+  }
 
-std::string PrintFrameSum(const AggregateCall& call, const std::string& frame) {
-  const ExpressionPtr& argument = call.arguments.front();
-  const std::string value = PrintExpression(
-      call.filter ? MakeCase({call.filter, argument, MakeConstant({}, argument->type)}) : argument);
-  const std::string sum = PrintReproducibleWindowSum(value, frame, kIsSortedColumn);
-  return call.function == Function::kSum ? sum : fmt::format("{} / count({}) {}", sum, value, frame);
-}
+  // The FROM item of the printed calls.
+  std::string PrintSource(const std::string& input) const {
+    Strings items = {"*"};
+    for (const auto& [definition, name] : added_columns_) items.push_back(definition + " AS " + name);
+    return added_columns_.empty() ? input : fmt::format("(SELECT {} FROM {})", JoinWithCommas(items), input);
+  }
+
+ private:
+  static constexpr size_t kMaxSortedPartitionRows = 64;
+
+  static std::string PrintClause(const std::string& partitions, const std::vector<SortKey>& order,
+                                 const WindowFrame& frame) {
+    return fmt::format("OVER ({}{} {} BETWEEN {} AND {}{})", partitions, PrintOrder(order),
+                       frame.is_range ? "RANGE" : "ROWS", PrintFrameBound(frame.start, "UNBOUNDED PRECEDING"),
+                       PrintFrameBound(frame.end, "UNBOUNDED FOLLOWING"),
+                       frame.excludes_current_row ? " EXCLUDE CURRENT ROW" : "");
+  }
+
+  // The arguments of `call`, which are all NULL in the rows that do not count.
+  static Strings PrintCountedValues(const AggregateCall& call) {
+    std::vector<ExpressionPtr> conditions;
+    if (call.filter) conditions.push_back(call.filter);
+    for (const ExpressionPtr& argument : call.arguments)
+      conditions.push_back(MakePredicate(Function::kIsNotNull, {argument}));
+    Strings values;
+    for (const ExpressionPtr& argument : call.arguments)
+      values.push_back(PrintExpression(
+          MakeCase({MakeConjunction(conditions), argument, MakeConstant({}, argument->type)})));
+    return values;
+  }
+
+  std::string AddColumn(const std::string& definition) {
+    return added_columns_
+        .try_emplace(definition, QuoteIdentifier(fmt::format("window column {}", added_columns_.size())))
+        .first->second;
+  }
+
+  std::string AddIsSortedColumn() {
+    return AddColumn(fmt::format("count(*) OVER ({}) <= {}", partitions_, kMaxSortedPartitionRows));
+  }
+
+  std::string PrintSum(const AggregateCall& call, const std::string& clause) {
+    const std::string value = PrintCountedValues(call).front();
+    const std::string sum = PrintReproducibleWindowSum(value, {clause, AddIsSortedColumn()});
+    return call.function == Function::kSum ? sum : fmt::format("{} / count({}) {}", sum, value, clause);
+  }
+
+  // The frame has one unbounded end, and so the first or the last row that counts.
+  std::string PrintMoment(const WindowCall& window_call, const std::string& clause) {
+    auto [call, frame] = window_call;
+    const Strings values = PrintCountedValues(call);
+    std::vector<SortKey> order = window_.order;
+    for (const ExpressionPtr& argument : call.arguments) order.push_back({argument});
+    Strings origins;
+    for (const std::string& value : values) {
+      origins.push_back(
+          AddColumn(fmt::format("{}({} IGNORE NULLS) {}", frame.start ? "last_value" : "first_value", value,
+                                PrintClause(partitions_, order, {false, {}, {}}))));
+    }
+    const std::string is_sorted = AddIsSortedColumn();
+    // In a large partition, the call with ORDER BY has a partition for each row.
+    const std::string small_partitions =
+        fmt::format("{}, CASE WHEN NOT {} THEN {} END", partitions_, is_sorted,
+                    AddColumn(fmt::format("row_number() OVER ({})", partitions_)));
+    const std::string sorted_call =
+        PrintCall(call) + " " + PrintClause(small_partitions, window_.order, frame);
+    call.is_reproducible = false;
+    return fmt::format("CASE WHEN {0} THEN {1} WHEN isfinite({2} {3}) THEN {4} ELSE {2} {3} END", is_sorted,
+                       sorted_call, PrintCall(call), clause,
+                       PrintReproducibleWindowMoment(call.function, values, origins, {clause, "FALSE"}));
+  }
+
+  const Window& window_;
+  std::string partitions_;
+  std::map<std::string, std::string> added_columns_;  // their names, by definition
+};
 
 // DuckDB's filter pushdown takes exponential time on the nested unions and joins of an unrolled recursion.
 constexpr size_t kMaxInlinedJoinDepth = 3;
@@ -260,30 +341,10 @@ class PlanPrinter {
   }
 
   static std::string PrintOperator(const Window& window, const PlanNode& node, const Strings& inputs) {
-    // Without both clauses, DuckDB 1.5.1 streams the window and repeats rows of a UNION ALL (its issue
-    // 25995).
-    Strings keys;
-    std::ranges::transform(window.partitions, std::back_inserter(keys), PrintSortKey);
-    if (keys.empty()) keys.emplace_back("TRUE");
-    const std::string partitions = "PARTITION BY " + JoinWithCommas(keys);
+    WindowCallPrinter printer(window);
     Strings items = PrintColumns(node.inputs[0]->columns);
-    std::string source = inputs[0];
-    for (const WindowCall& window_call : window.calls) {
-      const auto& [call, frame] = window_call;
-      const std::string clause =
-          fmt::format("OVER ({}{} {} BETWEEN {} AND {}{})", partitions, PrintOrder(window.order),
-                      frame.is_range ? "RANGE" : "ROWS", PrintFrameBound(frame.start, "UNBOUNDED PRECEDING"),
-                      PrintFrameBound(frame.end, "UNBOUNDED FOLLOWING"),
-                      frame.excludes_current_row ? " EXCLUDE CURRENT ROW" : "");
-      if (!IsReproducibleFrameSum(window_call, window)) {
-        items.push_back(PrintCall(call) + " " + clause);
-        continue;
-      }
-      items.push_back(PrintFrameSum(call, clause));
-      source = fmt::format("(SELECT *, count(*) OVER ({}) <= {} AS {} FROM {})", partitions,
-                           kMaxSortedPartitionRows, kIsSortedColumn, inputs[0]);
-    }
-    return fmt::format("{} FROM {}", PrintSelectList(items, node.columns), source);
+    for (const WindowCall& call : window.calls) items.push_back(printer.PrintWindowCall(call));
+    return fmt::format("{} FROM {}", PrintSelectList(items, node.columns), printer.PrintSource(inputs[0]));
   }
 
   static std::string PrintOperator(const Union& /*op*/, const PlanNode& node, const Strings& inputs) {

@@ -70,11 +70,21 @@ TEST_P(ReproducibleResultsTest, RepeatedTextAgrees) {
         BigInt(kKeyCount)}});
 }
 
-TEST_P(ReproducibleResultsTest, OwnersEvaluateAFunctionOfTheGroupsForOneReference) {
-  ExpectAnswers(
-      {{"WITH r AS (SELECT name, sum(amount) a FROM t GROUP BY name) "
-        "SELECT count(DISTINCT md5(name)) FROM r WHERE a IN (SELECT a FROM r)",
-        BigInt(kKeyCount)}});
+TEST_P(ReproducibleResultsTest, OwnersEvaluateAFunctionOfTheGroupsForEachReference) {
+  ExpectAnswers({{"WITH r AS (SELECT name, sum(amount) a FROM t GROUP BY name) "
+                  "SELECT count(DISTINCT md5(name)) FROM r WHERE a IN (SELECT a FROM r)",
+                  BigInt(kKeyCount)},
+                 {"WITH r AS (SELECT name, sum(amount) a FROM t GROUP BY name) SELECT count(*) FROM r x JOIN "
+                  "r y ON x.a = y.a WHERE upper(x.name) < lower(y.name)",
+                  BigInt(kKeyCount)},
+                 {"SELECT count(DISTINCT h) FROM (SELECT md5(name) h, round(sum(amount)) s FROM t GROUP BY "
+                  "CUBE (name, tie)) WHERE s > 0",
+                  BigInt(kKeyCount)},
+                 {"WITH r AS (SELECT name, sum(amount) a FROM t GROUP BY name), s AS (SELECT name, sum(a) b "
+                  "FROM r GROUP BY name) "
+                  "SELECT count(*) FROM s x, s y, r WHERE x.b = y.b AND y.b = a AND upper(x.name) = "
+                  "upper(r.name) AND reverse(y.name) <> ''",
+                  BigInt(kKeyCount)}});
 }
 
 // The window becomes a join with an aggregate of a copy of its input.

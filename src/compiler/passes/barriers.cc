@@ -1,9 +1,6 @@
 #include "compiler/passes/barriers.h"
 
-#include <algorithm>
-
 #include "common/error.h"
-#include "plan/canonical_plan.h"
 #include "plan/expression_traits.h"
 #include "plan/reproducible_calls.h"
 
@@ -11,27 +8,6 @@ namespace tercet {
 namespace {
 
 size_t GetBarrierId(const PlanPtr& barrier) { return barrier->GetIf<Sort>()->barrier_id.value(); }
-
-// `projection` selects the columns of its input, a barrier, that the operators above read. Those that are no
-// keys have been pushed into this copy alone, because shares do not support their expressions.
-PlanPtr AddReadColumns(const PlanPtr& projection, std::set<size_t>& extended_ids) {
-  const PlanPtr& barrier = projection->inputs.front();
-  Sort sort = *barrier->GetIf<Sort>();
-  ColumnSet columns = GetReferencedColumns(sort);
-  const size_t key_count = sort.keys.size();
-  for (const ColumnId column : GetReferencedColumns(projection->op)) {
-    if (columns.insert(column).second) sort.keys.push_back({MakeColumn(FindColumn(barrier, column))});
-  }
-  if (sort.keys.size() > key_count && !extended_ids.insert(GetBarrierId(barrier)).second) {
-    throw UserError(
-        "the query reads a floating-point aggregate of several owners more than once, and each time applies "
-        "a "
-        "function that shares do not support to its groups; apply that function inside the aggregating "
-        "query");
-  }
-  const PlanPtr input = SelectColumns(barrier->inputs.front(), {columns.begin(), columns.end()});
-  return ReplaceInputs(projection, {MakeNode(std::move(sort), {input}, input->columns)});
-}
 
 }  // namespace
 
@@ -56,26 +32,18 @@ PlanPtr FinishBarriers(const PlanPtr& plan, PassContext& context) {
     if (IsBarrier(node)) ++copy_counts[GetBarrierId(node)];
   }
   if (copy_counts.empty()) return plan;
-  const PlanPtr projected =
-      TransformBottomUp(RemoveCleartextBarriers(plan, context), [&](const PlanPtr& node) {
-        if (!IsBarrier(node)) return node;
-        if (copy_counts.at(GetBarrierId(node)) == 1) return node->inputs.front();
-        return MakeNode(Project{MakeColumns(node->columns)}, {node}, node->columns);
-      });
-  std::set<size_t> extended_ids;
-  return TransformBottomUp(PruneColumns(projected, GetColumnIds(plan->columns)), [&](const PlanPtr& node) {
-    return node->GetIf<Project>() != nullptr && IsBarrier(node->inputs.front())
-               ? AddReadColumns(node, extended_ids)
-               : node;
+  return TransformBottomUp(RemoveCleartextBarriers(plan, context), [&](const PlanPtr& node) {
+    if (!IsBarrier(node)) return node;
+    if (copy_counts.at(GetBarrierId(node)) == 1) return node->inputs.front();
+    const ColumnSet keys = GetReferencedColumns(node->op);
+    return ReplaceInputs(node, {SelectColumns(node->inputs.front(), {keys.begin(), keys.end()})});
   });
 }
 
 std::map<size_t, PlanPtr> ChooseEvaluatedBarriers(const PlanPtr& plan) {
   std::map<size_t, PlanPtr> barriers;
   for (const PlanPtr& node : ListNodes(plan)) {
-    if (!IsBarrier(node)) continue;
-    PlanPtr& barrier = barriers[GetBarrierId(node)];
-    if (!barrier || barrier->GetIf<Sort>()->keys.size() < node->GetIf<Sort>()->keys.size()) barrier = node;
+    if (IsBarrier(node)) barriers.emplace(GetBarrierId(node), node);
   }
   return barriers;
 }
@@ -87,7 +55,7 @@ std::vector<ExpressionPtr> MapBarrierOutputs(const PlanPtr& barrier, const PlanP
   for (const PlanColumn& column : barrier->columns) {
     const size_t index = FindOrAppend(keys, MakeColumn(column));
     Check(index < key_count, "a rewrite has added a column to one copy of a subplan that is evaluated once");
-    outputs.push_back(evaluated->GetIf<Sort>()->keys[index].expression);
+    outputs.push_back(evaluated->GetIf<Sort>()->keys.at(index).expression);
   }
   return outputs;
 }

@@ -15,11 +15,10 @@ PlanPtr MakeBarrier(const PlanPtr& plan, size_t barrier_id);
 // Replaces each barrier above a subplan that is not secret by making the calls of that subplan reproducible.
 PlanPtr RemoveCleartextBarriers(const PlanPtr& plan, PassContext& context);
 
-// Also removes each barrier that has no copy, and makes the keys of the others their only columns. Throws
-// UserError if several copies need further columns.
+// Also removes each barrier that has no copy, and makes the keys of the others their only columns.
 PlanPtr FinishBarriers(const PlanPtr& plan, PassContext& context);
 
-// For each ID in the result of FinishBarriers, the barrier that has the columns of all.
+// For each ID in the result of FinishBarriers, its first barrier.
 std::map<size_t, PlanPtr> ChooseEvaluatedBarriers(const PlanPtr& plan);
 
 // Each output of `barrier`, as an expression over the columns of `evaluated`.

@@ -24,7 +24,8 @@ class KeyFinder {
   ExpressionPtr FindKey(PlanPtr& plan, const ColumnSet& columns) {
     if (!std::ranges::includes(GetColumns(plan), columns) || columns.empty()) return nullptr;
     if (columns.size() == 1) return MakeColumn(FindColumn(plan, *columns.begin()));
-    if (!context_.IsSecret(plan) || plan->GetIf<Aggregate>() != nullptr || plan->GetIf<Union>() != nullptr)
+    if (!context_.IsSecret(plan) || IsBarrier(plan) || plan->GetIf<Aggregate>() != nullptr ||
+        plan->GetIf<Union>() != nullptr)
       return nullptr;
     if (plan->GetIf<Project>() != nullptr) return FindProjectedKey(plan, columns);
     std::vector<PlanPtr> inputs = plan->inputs;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/error.h"
 #include "compiler/passes/deferred_errors.h"
 #include "compiler/passes/null_padding.h"
 #include "compiler/passes/simplify.h"
@@ -27,10 +28,18 @@ enum class PushScope {
   kAllOperators,        // also aggregates, which usually costs more than a circuit above them
 };
 
+// For each column that was pushed below a barrier, its expression. ColumnId i stands for key i of the
+// barrier.
+using BarrierPushes = std::map<ColumnId, ExpressionPtr>;
+
 class ExpressionPusher {
  public:
-  ExpressionPusher(std::vector<PlanPtr> inputs, bool moves_only_failing, PassContext& context)
-      : inputs_(std::move(inputs)), moves_only_failing_(moves_only_failing), context_(context) {}
+  ExpressionPusher(std::vector<PlanPtr> inputs, bool moves_only_failing, BarrierPushes& barrier_pushes,
+                   PassContext& context)
+      : inputs_(std::move(inputs)),
+        moves_only_failing_(moves_only_failing),
+        barrier_pushes_(barrier_pushes),
+        context_(context) {}
 
   // With `is_unconditional`, the operator evaluates `expression` on every row of the input that it reads.
   ExpressionPtr Push(const ExpressionPtr& expression, bool is_unconditional) {
@@ -52,6 +61,24 @@ class ExpressionPusher {
   }
 
   const std::vector<PlanPtr>& GetInputs() const { return inputs_; }
+
+  // Returns a column of `barrier`, which it updates, or null. `expression` reads the indexes of its keys.
+  ExpressionPtr PushThroughBarrier(PlanPtr& barrier, const ExpressionPtr& expression) {
+    for (const PlanColumn& column : barrier->columns) {
+      if (barrier_pushes_.contains(column.id) && AreEqual(barrier_pushes_.at(column.id), expression))
+        return MakeColumn(column);
+    }
+    Substitution keys;
+    for (const ExpressionPtr& key : GetExpressions(barrier->op)) keys.emplace(keys.size(), key);
+    PlanPtr input = barrier->inputs.front();
+    const ExpressionPtr pushed = PushInto(input, Substitute(expression, keys), PushScope::kAllOperators);
+    if (!pushed) return nullptr;
+    std::vector<PlanColumn> columns = barrier->columns;
+    columns.push_back(context_.MakeFreshColumn(expression->type));
+    barrier_pushes_[columns.back().id] = expression;
+    barrier = ReplaceInputs(barrier, {MakeProjection(input, columns, {{columns.back().id, pushed}})});
+    return MakeColumn(columns.back());
+  }
 
  private:
   // Returns `expression` itself if no part of it has to move.
@@ -155,7 +182,17 @@ class ExpressionPusher {
   }
 
   ExpressionPtr PushThroughRowOperator(PlanPtr& plan, const ExpressionPtr& expression, PushScope scope) {
-    if (IsBarrier(plan) && scope != PushScope::kAllOperators) return nullptr;
+    if (IsBarrier(plan)) {
+      Substitution indexes;
+      ColumnId index = 0;
+      for (const ExpressionPtr& key : GetExpressions(plan->op)) {
+        if (IsColumn(key)) indexes[key->column] = MakeColumn(index, key->type);
+        ++index;
+      }
+      const bool can_push =
+          scope == PushScope::kAllOperators && ReadsOnly(expression, GetReferencedColumns(plan->op));
+      return can_push ? PushThroughBarrier(plan, Substitute(expression, indexes)) : nullptr;
+    }
     const auto* join = plan->GetIf<Join>();
     std::vector<PlanPtr> inputs = plan->inputs;
     for (size_t side = 0; side < inputs.size(); ++side) {
@@ -188,12 +225,14 @@ class ExpressionPusher {
 
   std::vector<PlanPtr> inputs_;
   bool moves_only_failing_;
+  BarrierPushes& barrier_pushes_;
   PassContext& context_;
 };
 
-PlanPtr PushFromNode(const PlanPtr& plan, bool moves_only_failing, PassContext& context) {
+PlanPtr PushFromNode(const PlanPtr& plan, bool moves_only_failing, BarrierPushes& barrier_pushes,
+                     PassContext& context) {
   if (!context.IsSecret(plan) || plan->GetIf<Union>() != nullptr) return plan;
-  ExpressionPusher pusher(plan->inputs, moves_only_failing, context);
+  ExpressionPusher pusher(plan->inputs, moves_only_failing, barrier_pushes, context);
   const auto* join = plan->GetIf<Join>();
   Operator op = MapExpressions(plan->op, [&](const ExpressionPtr& expression) {
     if (join == nullptr) return pusher.Push(expression, /*is_unconditional=*/true);
@@ -205,17 +244,42 @@ PlanPtr PushFromNode(const PlanPtr& plan, bool moves_only_failing, PassContext& 
   return pusher.GetInputs() == plan->inputs ? plan : RebuildNode(plan, std::move(op), pusher.GetInputs());
 }
 
+// Only one copy below a barrier is evaluated, so each gets the expressions of all, as further keys.
+PlanPtr PushIntoAllCopies(const PlanPtr& plan, BarrierPushes& barrier_pushes, PassContext& context) {
+  std::map<size_t, std::vector<ExpressionPtr>> expressions;  // by barrier ID
+  for (const PlanPtr& node : ListNodes(plan)) {
+    for (const PlanColumn& column : node->columns) {
+      if (IsBarrier(node) && barrier_pushes.contains(column.id))
+        FindOrAppend(expressions[node->GetIf<Sort>()->barrier_id.value()], barrier_pushes.at(column.id));
+    }
+  }
+  ExpressionPusher pusher({}, /*moves_only_failing=*/false, barrier_pushes, context);
+  return TransformBottomUp(plan, [&](PlanPtr node) {
+    if (!IsBarrier(node) || !expressions.contains(node->GetIf<Sort>()->barrier_id.value())) return node;
+    Sort sort = *node->GetIf<Sort>();
+    for (const ExpressionPtr& expression : expressions.at(sort.barrier_id.value())) {
+      sort.keys.push_back({pusher.PushThroughBarrier(node, expression)});
+      Check(sort.keys.back().expression != nullptr, "the copies below a barrier differ");
+    }
+    return RebuildNode(node, std::move(sort), node->inputs);
+  });
+}
+
 }  // namespace
 
 PlanPtr PushExpressions(const PlanPtr& plan, PassContext& context) {
   const PlanPtr tested =
       TransformBottomUp(plan, [&](const PlanPtr& node) { return TestFailedRows(node, context); });
-  return TransformBottomUp(tested, [&](const PlanPtr& node) { return PushFromNode(node, false, context); });
+  BarrierPushes barrier_pushes;
+  const PlanPtr pushed = TransformBottomUp(
+      tested, [&](const PlanPtr& node) { return PushFromNode(node, false, barrier_pushes, context); });
+  return PushIntoAllCopies(pushed, barrier_pushes, context);
 }
 
 PlanPtr PushFailingExpressions(const PlanPtr& plan, PassContext& context) {
   return TransformBottomUp(plan, [&](const PlanPtr& node) {
-    const PlanPtr pushed = PushFromNode(node, true, context);
+    BarrierPushes barrier_pushes;
+    const PlanPtr pushed = PushFromNode(node, true, barrier_pushes, context);
     return pushed != node && node->GetIf<Aggregate>() != nullptr ? CountFailedRows(pushed, context) : pushed;
   });
 }
