@@ -97,3 +97,16 @@ def case_approval_after_table_is_removed_and_added(federation: Federation) -> No
     federation.load_table("b", "t", "SELECT 'Jane Doe' AS customer")
     result = federation.run_query(query_file)
     check_condition(is_refusal(result, "not approved by b"), "a refusal", result)
+
+
+def case_size_bounds_in_report_after_policy_accept(federation: Federation) -> None:
+    """After `policy accept` has set `size_disclosure`, `approve` shows the bounds that it publishes."""
+    schema, tables = "CREATE TABLE t (k BIGINT, amount INTEGER);", operations.format_owners("b", "c")
+    federation.start_nodes(schema, tables)
+    for owner in ("b", "c"):
+        federation.load_table(owner, "t", "SELECT range AS k, range % 1000 AS amount FROM range(300000)")
+    operations.accept_policy(federation, schema, tables, header=HEADER)
+    query_file = federation.write_query("SELECT count(DISTINCT k) FROM t WHERE amount > 700")
+    for options in (["--dry-run"], []):
+        result = federation.run_command("approve", query_file, *options, organization="b")
+        check_condition("published size" in check_success(result, "`approve`").output, "a size", result)
