@@ -84,6 +84,8 @@ class Checker:
             self.check_markers,
             self.check_acceptances,
             self.check_input_versions,
+            self.check_revocations,
+            self.check_consents,
             self.check_single_outcome,
             self.check_durable_answers,
             self.check_durable_snapshots,
@@ -209,6 +211,61 @@ class Checker:
                     yield Violation(
                         "stale_input", f"{batch_id} ignores snapshot {version} of {event.organization}"
                     )
+
+    def list_decisions(self, operation: str, owner: str, recipient: str, query: str) -> list[Event]:
+        """Only a schedule with the default terms records them."""
+        return [
+            event
+            for event in self.select_events(operation)
+            if (event.organization, event.request.get("recipient")) == (owner, recipient)
+            and query in event.request["queries"]
+        ]
+
+    def check_revocations(self) -> Iterator[Violation]:
+        """After a confirmed `revoke`, only an `approve` that started later lets the query run."""
+        for batch_id, batch in self.batches.items():
+            start_time = min(
+                event.start_time
+                for event in self.select_events("submit")
+                if event.request["batch_id"] == batch_id
+            )
+            end_time = min(
+                event.end_time for event, seen in self.observations if seen["batch_id"] == batch_id
+            )
+            names = [query["name"] for query in batch["queries"] if query["state"] != "refused"]
+            for owner, name in itertools.product(ORGANIZATIONS, names):
+                approvals = self.list_decisions("approve", owner, batch["recipient"], name)
+                for revocation in self.list_decisions("revoke", owner, batch["recipient"], name):
+                    is_confirmed = revocation.exit_code == 0 and revocation.end_time < start_time
+                    if is_confirmed and not any(
+                        revocation.start_time < event.start_time < end_time for event in approvals
+                    ):
+                        yield Violation(
+                            "unapproved_query", f"{batch_id}/{name} ran after the revocation of {owner}"
+                        )
+
+    def check_consents(self) -> Iterator[Violation]:
+        """Each answer on one snapshot of an owner with further rows of the recipient takes an `approve`."""
+        inputs: dict[tuple[str, str, str], set[tuple[int, int]]] = defaultdict(set)
+        for (batch_id, name), states in self.outcomes.items():
+            batch = self.batches.get(batch_id)
+            if batch is None or "released" not in states or batch_id.endswith("-final"):
+                continue
+            versions, recipient = get_versions(batch), batch["recipient"]
+            owners = set(versions) - (set() if name == "segments" else {"office"})
+            for owner in owners - {recipient} if recipient in owners else []:
+                inputs[owner, recipient, name].add((versions[owner], versions[recipient]))
+        heal_time = self.select_events("healed")[0].end_time
+        for key, pairs in inputs.items():
+            approvals = [
+                event for event in self.list_decisions("approve", *key) if event.start_time < heal_time
+            ]
+            # The first approval preceded every answer, so it was no consent.
+            if approvals and len(pairs) - len({version for version, _ in pairs}) >= len(approvals):
+                yield Violation(
+                    "unapproved_query",
+                    f"{key} has the answers {sorted(pairs)} after {len(approvals)} approvals",
+                )
 
     def check_single_outcome(self) -> Iterator[Violation]:
         for key, states in self.outcomes.items():

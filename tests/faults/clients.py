@@ -8,7 +8,7 @@ from functools import partial
 
 from cluster import Cluster
 from history import Event
-from workload import ORGANIZATIONS, QUERIES, TABLE_BY_OWNER
+from workload import ORGANIZATIONS, QUERIES, RECIPIENTS, TABLE_BY_OWNER
 
 LOST_MESSAGE_PROBABILITY = 0.2
 MAX_OPEN_BATCH_COUNT = 2
@@ -111,3 +111,22 @@ class Owners(Client):
             generation += 1
             owner = self.generator.choice(list(TABLE_BY_OWNER))
             self.call_unreliably("snapshot add", partial(self.cluster.add_snapshot, owner, generation))
+
+
+class Approvers(Client):
+    """The owners consent to further answers, and sometimes withdraw an approval for a while."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        super().__init__(cluster, "approvers")
+
+    def run_until(self, stop: threading.Event) -> None:
+        while not stop.wait(self.generator.uniform(0.1, 0.6)):
+            owner, recipient = self.generator.choice(ORGANIZATIONS), self.generator.choice(RECIPIENTS)
+            queries = self.generator.sample(list(QUERIES), self.generator.randint(1, 3))
+            for operation in self.generator.choices([["approve"], ["approve", "revoke", "approve"]], [3, 1])[
+                0
+            ]:
+                self.call_unreliably(
+                    operation, partial(self.cluster.decide_on_queries, operation, owner, recipient, queries)
+                )
+                stop.wait(1 if operation == "revoke" else 0)

@@ -97,6 +97,15 @@ class Cluster:
         request = {"batch_id": batch_id, "queries": queries, "versions": versions}
         return self.run_client("submit", recipient, arguments, request, **options)
 
+    def decide_on_queries(
+        self, operation: str, owner: str, recipient: str, queries: Sequence[str], **options: float
+    ) -> Event:
+        """`operation` is "approve", with the default terms, or "revoke"."""
+        arguments = [f"--recipient={recipient}", *(f"{name}.sql" for name in queries)]
+        return self.run_client(
+            operation, owner, arguments, {"recipient": recipient, "queries": queries}, **options
+        )
+
     def get_status(self, organization: str, batch_id: str) -> Event:
         return self.run_client("status", organization, [batch_id, "--format=json"], {"batch_id": batch_id})
 

@@ -10,14 +10,16 @@ from dataclasses import asdict
 from functools import partial
 from pathlib import Path
 
-from clients import Analyst, Owners
+from clients import Analyst, Approvers, Owners
 from cluster import POLL_INTERVAL_SECONDS, RECOVERY_TIMEOUT_SECONDS, Cluster, wait_until
 from faults import Episode, FaultInjector
 from history import EXIT_REFUSED, Event
 from workload import ORGANIZATIONS, QUERIES, RECIPIENTS, Workload, get_marker
 
 
-def run_schedule(executable: Path, directory: Path, seed: int, schedule: list[Episode]) -> Path:
+def run_schedule(
+    executable: Path, directory: Path, seed: int, schedule: list[Episode], has_default_terms: bool = False
+) -> Path:
     """Return the history file. The nodes' state and logs stay in `directory`, which must be new."""
     generator = random.Random(f"{seed} setting")
     # The largest size has several partitions.
@@ -32,10 +34,13 @@ def run_schedule(executable: Path, directory: Path, seed: int, schedule: list[Ep
     try:
         delay_ms = generator.choice([0, 1, 3])
         cluster.run_dev("up", "--federation=federation.toml", "--threads=1", f"--delay-ms={delay_ms}")
-        prepare_inputs(cluster)
-        run_load(cluster, schedule)
+        prepare_inputs(cluster, has_default_terms)
+        run_load(cluster, schedule, has_default_terms)
         cluster.history.append_event(Event("healed"))
-        FinalReader(cluster).read_federation()
+        reader = FinalReader(cluster)
+        if has_default_terms:
+            reader.consent_to_final_batches()
+        reader.read_federation()
     finally:
         cluster.run_dev("down", check=False)
     scan_files(cluster)
@@ -43,8 +48,10 @@ def run_schedule(executable: Path, directory: Path, seed: int, schedule: list[Ep
     return directory / "history.jsonl"
 
 
-def prepare_inputs(cluster: Cluster) -> None:
+def prepare_inputs(cluster: Cluster, has_default_terms: bool) -> None:
     def approve_queries(owner: str) -> list[Event]:
+        if has_default_terms:
+            return [cluster.decide_on_queries("approve", owner, name, list(QUERIES)) for name in RECIPIENTS]
         # Recipients add snapshots at random times, which would otherwise refuse their next queries.
         files = ["--allow-changed-inputs", *(f"{name}.sql" for name in QUERIES)]
         return [cluster.run_client("approve", owner, [f"--recipient={name}", *files]) for name in RECIPIENTS]
@@ -59,10 +66,11 @@ def prepare_inputs(cluster: Cluster) -> None:
             )
 
 
-def run_load(cluster: Cluster, schedule: list[Episode]) -> None:
+def run_load(cluster: Cluster, schedule: list[Episode], has_default_terms: bool) -> None:
     stop = threading.Event()
     analysts = [Analyst(cluster, name) for name in RECIPIENTS]
-    clients: list[Analyst | Owners] = [*analysts, Owners(cluster)]
+    clients: list[Analyst | Owners | Approvers] = [*analysts, Owners(cluster)]
+    clients += [Approvers(cluster)] if has_default_terms else []
     with ThreadPoolExecutor(len(clients)) as executor:
         futures = [executor.submit(client.run_until, stop) for client in clients]
         try:
@@ -96,6 +104,12 @@ class FinalReader:
         while (event := call()).exit_code not in (0, EXIT_REFUSED) and time.monotonic() < self.deadline:
             time.sleep(POLL_INTERVAL_SECONDS)
         return event
+
+    def consent_to_final_batches(self) -> None:
+        for owner, recipient in itertools.product(ORGANIZATIONS, RECIPIENTS):
+            self.repeat_until_answered(
+                partial(self.cluster.decide_on_queries, "approve", owner, recipient, list(QUERIES))
+            )
 
     def approve_own_snapshots(self, owner: str) -> list[int]:
         """Consent to a run on each snapshot of `owner`, and return their versions."""

@@ -4,7 +4,7 @@ import pytest
 
 from checker import Checker
 from faults import generate_memory_schedule, generate_restart_schedule, generate_schedule
-from history import read_history
+from history import Event, read_history
 from schedule import run_schedule
 
 
@@ -23,6 +23,20 @@ def test_memory_exhaustion_keeps_the_promises_with_the_index_cache(executable, t
 def test_coordinator_restart_beside_a_stopped_worker_keeps_the_promises(executable, tmp_path):
     history = run_schedule(executable, tmp_path / "run", 1, generate_restart_schedule(1, fault_seconds=10))
     assert Checker(read_history(history)).find_violations() == []
+
+
+def test_default_approval_terms_keep_the_promises(executable, tmp_path):
+    schedule = generate_schedule(4, fault_seconds=10)
+    events = read_history(run_schedule(executable, tmp_path / "run", 4, schedule, has_default_terms=True))
+    assert Checker(events).find_violations() == []
+
+    # The final batch must not follow a revocation that no approval follows.
+    time = next(event.start_time for event in events if event.request.get("batch_id") == "west-final")
+    request = {"recipient": "west", "queries": ["regions"]}
+    revocation = Event("revoke", "north", request, start_time=time - 2e-6, end_time=time - 1e-6)
+    assert {violation.kind for violation in Checker([*events, revocation]).find_violations()} == {
+        "unapproved_query"
+    }
 
 
 def test_seed_determines_the_schedule():
