@@ -337,6 +337,7 @@ void RerunQueries(const CoordinatorContext& context, const LoggedBatch& original
                   const std::set<size_t>& queries) {
   CheckPolicyIsCurrent(context);
   std::vector<QueryText> texts;
+  texts.reserve(queries.size());
   for (const size_t query : queries) texts.push_back({.sql = original.record->queries.at(query).sql});
   CheckCarryOvers(context, original.record->absent_owners, texts);
   BatchRecord rerun = MakeRerunRecord(context, original, queries);

@@ -2,6 +2,7 @@
 
 import hashlib
 
+import clients
 import privacy
 from support import Federation, check_condition, check_rows, check_success, is_refusal
 
@@ -81,3 +82,11 @@ def case_revocation_by_id_of_earlier_release(federation: Federation) -> None:
     check_success(federation.run_command("revoke", "--id", earlier_id, organization="b"), "`revoke`")
     result = federation.run_query(query_file)
     check_condition(is_refusal(result, "not approved"), "a refusal", result)
+
+
+def case_layout_through_postgres(federation: Federation) -> None:
+    """A PostgreSQL client may put spaces between the tokens of an approved text, or remove them."""
+    clients.start_trades(federation)
+    clients.approve_sql(federation, "SELECT count(*), sum(quantity)+1 FROM t")
+    with clients.open_connection(federation) as connection:
+        clients.check_sql(connection, "SELECT count( * ),sum(quantity) + 1 FROM t", [], [(10, 46)])
