@@ -20,6 +20,8 @@ struct ColumnBounds {
   bool has_small_total = false;  // the magnitudes of all values add up to at most GetSmallTotalBound
   // Exactly those values, if every organization may see the column (I3).
   std::optional<std::vector<SqlValue>> values;
+  // A DATE or TIMESTAMP that had few values in many rows, in this snapshot or an earlier one.
+  bool has_repeated_dates = false;
 };
 
 // For an integer or DECIMAL column: 16 times the largest magnitude of its type, and at least 2^56, unscaled.

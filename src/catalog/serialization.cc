@@ -7,6 +7,7 @@ namespace tercet {
 void to_json(nlohmann::json& json, const ColumnBounds& bounds) {
   json = {{"max_length", bounds.max_length}, {"has_few_values", bounds.has_few_values}};
   if (bounds.has_small_total) json["has_small_total"] = true;
+  if (bounds.has_repeated_dates) json["has_repeated_dates"] = true;
   if (bounds.values) json["values"] = *bounds.values;
 }
 
@@ -14,6 +15,7 @@ void from_json(const nlohmann::json& json, ColumnBounds& bounds) {
   json.at("max_length").get_to(bounds.max_length);
   json.at("has_few_values").get_to(bounds.has_few_values);
   bounds.has_small_total = json.value("has_small_total", false);
+  bounds.has_repeated_dates = json.value("has_repeated_dates", false);
   json.value("values", nlohmann::json()).get_to(bounds.values);
 }
 

@@ -98,7 +98,8 @@ class BatchCompiler {
     query.tables = std::move(exposure.tables);
     query.disclosures = std::move(exposure.disclosures);
     for (const std::string& table : query.tables) CheckSnapshots(catalog_, table);
-    CheckReleasePolicy(imported, options_.recipient, searches_[index]->GetAnalyzer());
+    std::ranges::move(CheckReleasePolicy(imported, options_.recipient, searches_[index]->GetAnalyzer()),
+                      std::back_inserter(query.disclosures));
     const ColumnSet negative_nan_columns = FindNegativeNanColumns(imported.root);
     for (const PlanColumn& column : imported.root->columns)
       negative_nan_outputs_[index].push_back(negative_nan_columns.contains(column.id));

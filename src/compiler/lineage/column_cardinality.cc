@@ -32,13 +32,27 @@ bool HasFewValues(const Catalog& catalog, const ColumnReference& column, const s
   const auto has_few_values = [&](const auto& part) {
     const auto& [owner, manifest] = part;
     return (owner == ignored_owner && table.owners.size() > 1) || manifest.row_bound <= kFewValuesBound ||
-           manifest.columns.at(column.column).has_few_values;
+           manifest.columns.at(column.column).has_few_values ||
+           (IsTemporal(definition.type) && manifest.columns.at(column.column).has_repeated_dates);
   };
   const auto manifests = catalog.manifests.find(column.table);
   if (manifests == catalog.manifests.end() || std::ranges::all_of(manifests->second, has_few_values))
     return true;
   const auto domain = catalog.GetDomain(column);
   return domain && domain->size() <= kFewValuesBound;
+}
+
+bool CanOutgrowFewDates(const Catalog& catalog, const ColumnReference& column,
+                        const std::string& ignored_owner) {
+  const ColumnDefinition& definition = catalog.federation.tables.at(column.table).columns[column.column];
+  const auto manifests = catalog.manifests.find(column.table);
+  if (!IsTemporal(definition.type) ||
+      IsSmallRange(definition.range.value_or(GetTypeRange(definition.type))) || definition.domain_values ||
+      manifests == catalog.manifests.end())
+    return false;
+  return std::ranges::any_of(manifests->second, [&](const auto& part) {
+    return part.first != ignored_owner && !part.second.columns.at(column.column).has_repeated_dates;
+  });
 }
 
 bool IsNearlyUniqueKey(const Catalog& catalog, const std::string& table, size_t key_index,

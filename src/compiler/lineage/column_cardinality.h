@@ -10,10 +10,14 @@ namespace tercet {
 // Whether `range` has at most kFewValuesBound values.
 bool IsSmallRange(const Range& range);
 
-// Whether `column` has at most kFewValuesBound values at each owner. The part of `ignored_owner` counts only
-// if the table has no other.
+// Whether `column` has at most kFewValuesBound values, or repeated dates, at each owner. The part of
+// `ignored_owner` counts only if the table has no other.
 bool HasFewValues(const Catalog& catalog, const ColumnReference& column,
                   const std::string& ignored_owner = "");
+
+// Whether `column` is a time for which HasFewValues can become false as new days arrive.
+bool CanOutgrowFewDates(const Catalog& catalog, const ColumnReference& column,
+                        const std::string& ignored_owner);
 
 // Whether the manifest of an owner other than `ignored_owner` shows that at least half of its rows have their
 // own value of `keys[key_index]` of `table`.

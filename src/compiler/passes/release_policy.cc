@@ -68,7 +68,8 @@ class ReleaseRules {
 
 }  // namespace
 
-void CheckReleasePolicy(const Query& query, const std::string& recipient, PlanAnalyzer& analyzer) {
+std::vector<std::string> CheckReleasePolicy(const Query& query, const std::string& recipient,
+                                            PlanAnalyzer& analyzer) {
   const Federation& federation = analyzer.GetCatalog().federation;
   ReleaseRules rules(analyzer.GetCatalog(), recipient);
   const LineageOptions options{
@@ -116,6 +117,19 @@ void CheckReleasePolicy(const Query& query, const std::string& recipient, PlanAn
                       federation.tables.at(column.table).columns[column.column].name, recipient, advice));
     }
   }
+  std::vector<std::string> warnings;
+  for (const ColumnReference& column : lineage.grouping_columns) {
+    const TableDefinition& table = federation.tables.at(column.table);
+    if (rules.IsReleasable(column) || IsInAnyKey(table.keys, column.column) ||
+        !CanOutgrowFewDates(analyzer.GetCatalog(), column, recipient))
+      continue;
+    warnings.push_back(
+        fmt::format("Grouping by {0}.{1} is refused as a row-level release once an owner has more than {2} "
+                    "of its values, unless "
+                    "that owner has {3} rows before then. To keep the report, add {1} to tables.{0}.keys.",
+                    table.name, table.columns[column.column].name, kFewValuesBound, 2 * kFewValuesBound));
+  }
+  return warnings;
 }
 
 }  // namespace tercet

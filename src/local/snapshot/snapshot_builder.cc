@@ -91,6 +91,8 @@ void RaiseBounds(Manifest& manifest, const Manifest& floor) {
   for (size_t i = 0; i < std::min(manifest.columns.size(), floor.columns.size()); ++i) {
     manifest.columns[i].max_length = std::max(manifest.columns[i].max_length, floor.columns[i].max_length);
     manifest.columns[i].has_few_values &= floor.columns[i].has_few_values;
+    if (!manifest.columns[i].has_few_values) manifest.columns[i].values.reset();
+    manifest.columns[i].has_repeated_dates |= floor.columns[i].has_repeated_dates;
     manifest.columns[i].has_small_total &= floor.columns[i].has_small_total;
   }
 }
@@ -126,8 +128,16 @@ Manifest BuildManifest(const TableRules& rules, const Snapshot& snapshot, const 
     for (const std::string& text : summary.values)
       values.push_back(DeserializeValue(nlohmann::json::parse(text)));
   }
+  const uint64_t own_row_bound = manifest.row_bound;
   if (floors.previous) RaiseBounds(manifest, *floors.previous);
   if (floors.pinned) RaiseBounds(manifest, *floors.pinned);
+  // A raised row bound hides the rows, and says nothing about their dates.
+  const bool has_many_rows = manifest.row_bound == own_row_bound && own_row_bound >= 2 * kFewValuesBound;
+  for (size_t column = 0; column < manifest.columns.size(); ++column) {
+    ColumnBounds& bounds = manifest.columns[column];
+    bounds.has_repeated_dates |=
+        has_many_rows && bounds.has_few_values && IsTemporal(rules.table.columns[column].type);
+  }
   return manifest;
 }
 

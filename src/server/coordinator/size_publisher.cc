@@ -9,6 +9,7 @@
 #include "common/crypto.h"
 #include "common/threads.h"
 #include "compiler/size_statistics.h"
+#include "log/delivery_order.h"
 #include "plan/plan_rewriting.h"
 #include "plan/public_database.h"
 #include "server/api/size_measurement.h"
@@ -23,19 +24,34 @@ constexpr std::chrono::milliseconds kWatchdogInterval{200};
 // `snapshot add` and `approve` wait for the measurement, which the background loop repeats.
 constexpr std::chrono::seconds kStallTimeout{10};
 
-// The newest snapshots in the entries up to `log_index` of all table parts but this organization's private
-// ones. The log keeps the metadata of dropped snapshots too.
+// The snapshots of all table parts but this organization's private ones that were the latest after the entry
+// `log_index`. The log keeps the metadata of dropped snapshots too.
 SnapshotVersions SelectApprovedVersions(const CoordinatorContext& context, const LogState& state,
                                         uint64_t log_index) {
-  SnapshotVersions versions;
+  std::map<std::pair<std::string, std::string>, DeliveryOrder> orders;  // by table and owner
   for (const auto& [version, snapshot] : state.GetSnapshots()) {
     if (snapshot.log_index <= log_index &&
-        (snapshot.owner != context.organization || snapshot.record->IsPublic()) &&
-        snapshot.policy_hashes.contains(context.federation.policy_hash) &&
+        (snapshot.owner != context.organization || snapshot.record->IsPublic()))
+      orders[{snapshot.record->table, snapshot.owner}].AddSnapshot(version, snapshot.record->business_date);
+  }
+  SnapshotVersions versions;
+  for (const auto& [part, order] : orders) {
+    const std::optional<uint64_t> version = order.FindLatestVersion();
+    if (!version) continue;
+    const LoggedSnapshot& snapshot = state.GetSnapshots().at(*version);
+    if (snapshot.policy_hashes.contains(context.federation.policy_hash) &&
         IsValidSnapshot(context.federation, snapshot))
-      versions[snapshot.record->table][snapshot.owner] = version;
+      versions[part.first][part.second] = *version;
   }
   return versions;
+}
+
+// The log index of the last snapshot of `owner` among `versions`; 0 if there is none.
+uint64_t GetDeliveryIndex(const LogState& state, const SnapshotVersions& versions, const std::string& owner) {
+  uint64_t log_index = 0;
+  for (const auto& [table, version] : SelectOwnerVersions(versions, owner))
+    log_index = std::max(log_index, state.GetSnapshots().at(version).log_index);
+  return log_index;
 }
 
 // This organization's manifests among `versions`, with the public tables and the other manifests that it saw
@@ -84,14 +100,15 @@ SizeNoise DrawNoise() {
 
 }  // namespace
 
-std::map<uint64_t, LoggedSnapshot> SizePublisher::ListReadableSnapshots() const {
-  const OwnerVersions versions = SelectOwnerVersions(SelectVersions(context_), context_.organization);
+std::map<uint64_t, LoggedSnapshot> SizePublisher::ListReadableSnapshots(
+    const SnapshotVersions& versions) const {
   const std::set<std::string> lost_ids = replicas_.GetHealth().lost_snapshot_ids;
   return context_.log.ReadState([&](const LogState& state) {
     std::map<uint64_t, LoggedSnapshot> snapshots;
-    for (const auto& [table, version] : versions) {
+    for (const auto& [table, version] : SelectOwnerVersions(versions, context_.organization)) {
       const LoggedSnapshot& snapshot = state.GetSnapshots().at(version);
-      if (!snapshot.record->IsPublic() && !lost_ids.contains(snapshot.record->snapshot_id))
+      if (!snapshot.record->IsPublic() && !snapshot.is_dropped &&
+          !lost_ids.contains(snapshot.record->snapshot_id))
         snapshots[version] = snapshot;
     }
     return snapshots;
@@ -103,7 +120,7 @@ std::vector<SizePublisher::OwnStatistic> SizePublisher::ListOwnStatistics(
     const std::set<std::string>& queries) const {
   const std::string& owner = context_.organization;
   const OwnerVersions own_versions = SelectOwnerVersions(versions, owner);
-  const std::map<uint64_t, LoggedSnapshot> snapshots = ListReadableSnapshots();
+  const std::map<uint64_t, LoggedSnapshot> snapshots = ListReadableSnapshots(versions);
   // Empty if this organization has no part of the relation, or cannot read one.
   const auto select_inputs = [&](const PlanPtr& relation) -> OwnerVersions {
     OwnerVersions inputs;
@@ -134,8 +151,9 @@ std::vector<SizePublisher::OwnStatistic> SizePublisher::ListOwnStatistics(
 }
 
 std::vector<std::optional<uint64_t>> SizePublisher::RunJob(const CatalogContent& content,
+                                                           const SnapshotVersions& versions,
                                                            const std::vector<OwnStatistic>& statistics) {
-  const std::map<uint64_t, LoggedSnapshot> snapshots = ListReadableSnapshots();
+  const std::map<uint64_t, LoggedSnapshot> snapshots = ListReadableSnapshots(versions);
   SizeJobParameters parameters{.catalog = content,
                                .owner = context_.organization,
                                .worker_count = std::max<size_t>(context_.ListLiveWorkers().size(), 1),
@@ -147,7 +165,7 @@ std::vector<std::optional<uint64_t>> SizePublisher::RunJob(const CatalogContent&
       parameters.queries.push_back(statistic.sql);
     for (const auto& [table, version] : statistic.versions) {
       if (!snapshots.contains(version))
-        throw EnvironmentError("a snapshot of table " + table + " was replaced during its measurement");
+        throw EnvironmentError("a snapshot of table " + table + " was dropped during its measurement");
       if (list_ids.emplace(version, snapshots.at(version).list_id).second)
         parameters.snapshots[table] =
             SerializeSnapshot(replicas_.LoadSnapshot(snapshots.at(version).record->snapshot_id));
@@ -165,7 +183,7 @@ std::vector<std::optional<uint64_t>> SizePublisher::RunJob(const CatalogContent&
   const std::stop_callback forward_stop(context_.stop_token, [&] { job_stop.request_stop(); });
   const std::jthread watchdog([&](const std::stop_token& stop_token) {
     while (SleepFor(kWatchdogInterval, stop_token)) {
-      std::map<uint64_t, LoggedSnapshot> current = ListReadableSnapshots();
+      std::map<uint64_t, LoggedSnapshot> current = ListReadableSnapshots(versions);
       for (const auto& [version, list_id] : list_ids) {
         if (current[version].list_id != list_id) job_stop.request_stop();
       }
@@ -198,7 +216,7 @@ void SizePublisher::MeasureBounds(const CatalogContent& content, const SnapshotV
   }
   if (missing.empty()) return;
   const auto start_time = std::chrono::steady_clock::now();
-  const std::vector<std::optional<uint64_t>> counts = RunJob(content, missing);
+  const std::vector<std::optional<uint64_t>> counts = RunJob(content, versions, missing);
   for (size_t index = 0; index < missing.size(); ++index) {
     const OwnStatistic& statistic = missing[index];
     const uint64_t previous_bound = context_.log.ReadState(
@@ -221,29 +239,64 @@ void SizePublisher::MeasureBounds(const CatalogContent& content, const SnapshotV
 void SizePublisher::PublishBounds() {
   if (context_.federation.size_disclosure != SizeDisclosure::kApprovedQueries) return;
   const std::scoped_lock lock(mutex_);
+  const uint64_t log_index = context_.log.GetIndex();
+  if (log_index == published_index_) return;
+  const SnapshotVersions latest_versions = SelectVersions(context_);
+  const OwnerVersions own_versions = SelectOwnerVersions(latest_versions, context_.organization);
+  std::set<std::string> states = {PublishForVersions(latest_versions, /*last_approval_index=*/UINT64_MAX)};
+  // A late or corrected delivery is read with the snapshots of its own date.
+  const std::set<std::string> dates = context_.log.ReadState([&](const LogState& state) {
+    std::set<std::string> result;
+    for (const auto& [version, snapshot] : state.GetSnapshots()) {
+      if (snapshot.owner == context_.organization && !snapshot.is_dropped &&
+          !snapshot.record->business_date.empty())
+        result.insert(snapshot.record->business_date);
+    }
+    return result;
+  });
+  for (const std::string& date : dates | std::views::reverse) {
+    const SnapshotVersions versions = SelectVersions(context_, {}, date);
+    if (SelectOwnerVersions(versions, context_.organization) == own_versions) continue;
+    states.insert(PublishForVersions(versions, context_.log.ReadState([&](const LogState& state) {
+      return GetDeliveryIndex(state, versions, context_.organization);
+    })));
+  }
+  published_index_ = log_index;
+  if (std::exchange(published_states_, states) == states) return;
+  std::erase_if(bounds_,
+                [&](const auto& entry) { return !std::ranges::includes(own_versions, entry.first.second); });
+}
+
+std::string SizePublisher::PublishForVersions(const SnapshotVersions& versions,
+                                              uint64_t last_approval_index) {
   const std::string& owner = context_.organization;
   SizeRecord record;
-  const SnapshotVersions versions = SelectVersions(context_);
   record.versions = SelectOwnerVersions(versions, owner);
-  std::map<SnapshotVersions, std::set<std::string>> texts;  // by SelectApprovedVersions
+  std::map<uint64_t, std::set<std::string>> texts_by_index;
   uint64_t approval_index = 0;
-  context_.log.ReadState([&](const LogState& state) {
-    std::map<uint64_t, std::set<std::string>> texts_by_index;
+  const bool is_measured = context_.log.ReadState([&](const LogState& state) {
     for (const Approval* approval : state.GetApprovals().ListApprovals(context_.federation.policy_hash)) {
-      if (approval->owner != owner || approval->IsExpiredAt(std::time(nullptr))) continue;
+      if (approval->owner != owner || approval->IsExpiredAt(std::time(nullptr)) ||
+          approval->first_index > last_approval_index)
+        continue;
       approval_index = std::max(approval_index, approval->first_index);
       if (!approval->query.sql.empty()) texts_by_index[approval->base_index].insert(approval->query.sql);
     }
+    record.base_index = std::min(state.GetIndex(), last_approval_index);
+    return state.GetSizeRecords().IsMeasured(owner, versions, approval_index);
+  });
+  if (approval_index == 0 || (is_measured && last_approval_index != UINT64_MAX)) return "";
+  std::map<SnapshotVersions, std::set<std::string>> texts;  // by SelectApprovedVersions
+  context_.log.ReadState([&](const LogState& state) {
     for (auto& [log_index, group] : texts_by_index)
       texts[SelectApprovedVersions(context_, state, log_index)].merge(group);
-    record.base_index = state.GetIndex();
   });
   std::string state_text = nlohmann::json::array({record.versions, texts, approval_index}).dump();
-  if (approval_index == 0 || state_text == published_state_) return;
+  if (published_states_.contains(state_text)) return state_text;
 
   SizeBounds published = context_.log.ReadState(
       [&](const LogState& state) { return state.GetSizeRecords().SelectBounds(versions, state.GetIndex()); });
-  const std::map<uint64_t, LoggedSnapshot> snapshots = ListReadableSnapshots();
+  const std::map<uint64_t, LoggedSnapshot> snapshots = ListReadableSnapshots(versions);
   for (const auto& [approved_versions, group] : texts) {
     std::set<std::string> queries;
     for (const std::string& sql : group) queries.insert(BindBusinessDate(sql, snapshots));
@@ -257,14 +310,8 @@ void SizePublisher::PublishBounds() {
       record.sizes.push_back({statistic.id, {tables.begin(), tables.end()}, *bound});
     }
   }
-  const bool is_measured = context_.log.ReadState([&](const LogState& state) {
-    return state.GetSizeRecords().IsMeasured(owner, versions, approval_index);
-  });
   if (!is_measured || !record.sizes.empty()) context_.log.CommitRecord(record, kLogTimeout);
-  published_state_ = std::move(state_text);
-  std::erase_if(bounds_, [&](const auto& entry) {
-    return !std::ranges::includes(record.versions, entry.first.second);
-  });
+  return state_text;
 }
 
 std::vector<std::vector<SizeBoundInfo>> SizePublisher::DescribeBounds(const std::vector<QueryText>& queries) {
@@ -276,7 +323,7 @@ std::vector<std::vector<SizeBoundInfo>> SizePublisher::DescribeBounds(const std:
       LoadListingCatalog(context_, versions, context_.log.ReadState([&](const LogState& state) {
         return SelectApprovedVersions(context_, state, state.GetIndex());
       }));
-  const std::map<uint64_t, LoggedSnapshot> snapshots = ListReadableSnapshots();
+  const std::map<uint64_t, LoggedSnapshot> snapshots = ListReadableSnapshots(versions);
   std::vector<std::string> texts;
   texts.reserve(queries.size());
   for (const QueryText& query : queries) texts.push_back(BindBusinessDate(query.sql, snapshots));
@@ -298,13 +345,19 @@ std::set<std::string> ListMeasuringOwners(const CoordinatorContext& context, con
   std::set<std::string> sql_hashes;
   if (batch != nullptr)
     std::ranges::transform(batch->queries, std::inserter(sql_hashes, sql_hashes.end()), ComputeApprovalHash);
-  const SnapshotVersions versions = SelectVersions(context);
+  const SnapshotVersions latest_versions = SelectVersions(context);
+  const SnapshotVersions dated_versions =
+      SelectVersions(context, {}, batch != nullptr ? batch->business_date : "");
   const int64_t now = std::time(nullptr);
   return context.log.ReadState([&](const LogState& state) {
     std::set<std::string> owners;
     for (const Approval* approval : state.GetApprovals().ListApprovals(context.federation.policy_hash)) {
       const bool is_needed = batch == nullptr || (sql_hashes.contains(approval->query.sql_hash) &&
                                                   !batch->absent_owners.contains(approval->owner));
+      // An earlier date is measured for the approvals that precede its delivery.
+      const SnapshotVersions& versions =
+          approval->first_index < GetDeliveryIndex(state, dated_versions, approval->owner) ? dated_versions
+                                                                                           : latest_versions;
       if (!is_needed || approval->IsExpiredAt(now) ||
           state.GetSizeRecords().IsMeasured(approval->owner, versions, approval->first_index))
         continue;

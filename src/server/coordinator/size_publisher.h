@@ -19,8 +19,9 @@ class SizePublisher {
   SizePublisher(const CoordinatorContext& context, SnapshotReplicas& replicas)
       : context_(context), replicas_(replicas) {}
 
-  // Returns once the log has the bounds of the latest snapshots for all standing approvals. Throws
-  // EnvironmentError if a snapshot is replaced in the meantime.
+  // Returns once the log has the bounds of the latest snapshots for all standing approvals, and those of each
+  // earlier business date for the approvals that precede its delivery. Throws EnvironmentError if a snapshot
+  // is dropped in the meantime.
   void PublishBounds();
   // By query: the bounds that an approval publishes, or has published. Logs nothing.
   std::vector<std::vector<SizeBoundInfo>> DescribeBounds(const std::vector<QueryText>& queries);
@@ -37,26 +38,30 @@ class SizePublisher {
   };
   using MeasurementKey = std::pair<std::string, OwnerVersions>;  // statistic ID and versions
 
+  // Logs the bounds of `versions` for the standing approvals up to the entry `last_approval_index`. Returns a
+  // text that identifies its inputs.
+  std::string PublishForVersions(const SnapshotVersions& versions, uint64_t last_approval_index);
   // The statistics of `queries` that this organization can bound more tightly than its manifests do.
   std::vector<OwnStatistic> ListOwnStatistics(const CatalogContent& content, const SnapshotVersions& versions,
                                               const std::set<std::string>& queries) const;
   // Sets the entries of `bounds_` for `statistics`, from the log if it has them.
   void MeasureBounds(const CatalogContent& content, const SnapshotVersions& versions,
                      const std::vector<OwnStatistic>& statistics);
-  std::vector<std::optional<uint64_t>> RunJob(const CatalogContent& content,
+  std::vector<std::optional<uint64_t>> RunJob(const CatalogContent& content, const SnapshotVersions& versions,
                                               const std::vector<OwnStatistic>& statistics);
-  // By version: this organization's latest snapshots that are not lost.
-  std::map<uint64_t, LoggedSnapshot> ListReadableSnapshots() const;
+  // By version: this organization's private snapshots among `versions` that are neither dropped nor lost.
+  std::map<uint64_t, LoggedSnapshot> ListReadableSnapshots(const SnapshotVersions& versions) const;
 
   const CoordinatorContext& context_;
   SnapshotReplicas& replicas_;
   std::mutex mutex_;
   // Keeps the noise of a dry run for the approval. std::nullopt where nothing is published.
   std::map<MeasurementKey, std::optional<uint64_t>> bounds_;
-  std::string published_state_;  // identifies the inputs of the last complete PublishBounds
+  uint64_t published_index_ = 0;            // of the log at the start of the last complete PublishBounds
+  std::set<std::string> published_states_;  // the results of PublishForVersions in the last PublishBounds
 };
 
-// The owners whose approvals of `batch`'s queries still lack the bounds for their latest snapshots. A null
+// The owners whose approvals of `batch`'s queries still lack the bounds for the snapshots of its date. A null
 // `batch` stands for all queries. An owner is omitted after a timeout, so that its failure cannot block other
 // queries.
 std::set<std::string> ListMeasuringOwners(const CoordinatorContext& context, const BatchRecord* batch);

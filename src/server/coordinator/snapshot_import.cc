@@ -86,6 +86,7 @@ Manifest CollectPublishedBounds(const CoordinatorContext& context, const Snapsho
       const ColumnBounds& published = earlier.manifest.columns.at(index);
       bounds.columns[column].max_length = std::max(bounds.columns[column].max_length, published.max_length);
       bounds.columns[column].has_few_values &= published.has_few_values;
+      bounds.columns[column].has_repeated_dates |= published.has_repeated_dates;
       // Manifests of log format 1 say nothing about totals.
       if (log_format > 1) bounds.columns[column].has_small_total &= published.has_small_total;
     }

@@ -351,8 +351,8 @@ TEST(ReleasePolicyTest, RefusesGroupsByAKeyAndAPositionWithinIt) {
            "ntile(100) OVER (PARTITION BY counterparty_id ORDER BY origination_date)",
            "rank() OVER (PARTITION BY counterparty_id ORDER BY outstanding_amount // 1000)",
            "sum(1) OVER (PARTITION BY counterparty_id ORDER BY loan_id)",
-           "(SELECT count(*) FROM loans b WHERE b.counterparty_id = a.counterparty_id AND b.loan_id < "
-           "a.loan_id)",
+           ("(SELECT count(*) FROM loans b WHERE b.counterparty_id = a.counterparty_id AND b.loan_id < "
+            "a.loan_id)"),
        }) {
     const std::string sql = "SELECT sum(interest_rate) FROM (SELECT *, " + number + " n FROM loans a) ";
     EXPECT_EQ(GetRefusal(sql + "GROUP BY n"), "") << number;
@@ -394,32 +394,30 @@ TEST(ReleasePolicyTest, RefusesGroupsByLabelsOfHiddenValues) {
       "l ON id = label";
   for (const std::string& sql : std::vector<std::string>{
            ("SELECT sum(interest_rate) FROM loans, (VALUES (0)) o(shift), range(5000) WHERE loan_id - range "
-            "= "
-            "shift GROUP BY range"),
+            "= shift GROUP BY range"),
            "SELECT sum(interest_rate) FROM loans, range(5000) WHERE loan_id // 2 = range GROUP BY range",
-           "SELECT sum(interest_rate) FROM loans, range(5000) WHERE loan_id::VARCHAR LIKE range::VARCHAR "
-           "GROUP BY range",
-           "SELECT sum(interest_rate) FROM loans, range(5000) WHERE loan_id = range GROUP BY range // 100, "
-           "range % 100",
+           ("SELECT sum(interest_rate) FROM loans, range(5000) WHERE loan_id::VARCHAR LIKE range::VARCHAR "
+            "GROUP BY range"),
+           ("SELECT sum(interest_rate) FROM loans, range(5000) WHERE loan_id = range GROUP BY range // 100, "
+            "range % 100"),
            "SELECT count(*) FROM loans, range(5000) WHERE days_past_due <= range GROUP BY range",
            ("SELECT sum(interest_rate) FROM loans, range(5000) WHERE days_past_due // 100 = range // 100 AND "
             "days_past_due % 100 = range % 100 GROUP BY range"),
            "SELECT sum(interest_rate) FROM loans, " + labels + " WHERE days_past_due < id GROUP BY label",
-           "SELECT sum(interest_rate) FROM loans, counterparties c WHERE loan_id::VARCHAR = "
-           "c.counterparty_id GROUP BY sector, country",
+           ("SELECT sum(interest_rate) FROM loans, counterparties c WHERE loan_id::VARCHAR = "
+            "c.counterparty_id GROUP BY sector, country"),
            "SELECT count(*) FROM loans, range(5000) WHERE loan_id = 7 AND range < days_past_due",
-           "SELECT (SELECT sum(interest_rate) FROM loans WHERE loan_id <= 500) - (SELECT sum(interest_rate) "
-           "FROM loans WHERE loan_id < 500)",
+           ("SELECT (SELECT sum(interest_rate) FROM loans WHERE loan_id <= 500) - (SELECT sum(interest_rate) "
+            "FROM loans WHERE loan_id < 500)"),
        }) {
     EXPECT_THAT(GetRefusal(sql), HasSubstr("row by row")) << sql;
   }
   for (const char* sql : {
-           "SELECT parent_id, sector, country, sum(interest_rate) FROM loans JOIN counterparties USING "
-           "(counterparty_id) GROUP BY ALL",
+           ("SELECT parent_id, sector, country, sum(interest_rate) FROM loans JOIN counterparties USING "
+            "(counterparty_id) GROUP BY ALL"),
            "SELECT range, count(*) FROM loans, range(0, 200) WHERE days_past_due <= range GROUP BY range",
-           "SELECT day, sum(outstanding_amount) FROM loans, range(DATE '2020-01-01', DATE '2026-01-01', "
-           "INTERVAL 1 DAY) "
-           "days(day) WHERE origination_date <= day AND maturity_date > day GROUP BY day",
+           ("SELECT day, sum(outstanding_amount) FROM loans, range(DATE '2020-01-01', DATE '2026-01-01', "
+            "INTERVAL 1 DAY) days(day) WHERE origination_date <= day AND maturity_date > day GROUP BY day"),
        }) {
     EXPECT_EQ(GetRefusal(sql), "") << sql;
   }
@@ -428,13 +426,12 @@ TEST(ReleasePolicyTest, RefusesGroupsByLabelsOfHiddenValues) {
 TEST(ReleasePolicyTest, AcceptsLabelsThatATestOnlyFilters) {
   for (const char* sql : {
            ("SELECT parent_id, count(*) FILTER (parent_id <> maturity_date::VARCHAR), max(interest_rate) "
-            "FROM loans "
-            "JOIN counterparties USING (counterparty_id) GROUP BY parent_id"),
+            "FROM loans JOIN counterparties USING (counterparty_id) GROUP BY parent_id"),
            ("SELECT upper(c.counterparty_id), sum(outstanding_amount) FROM loans JOIN counterparties c USING "
             "(counterparty_id) JOIN range(5000) ON range = days_past_due WHERE outstanding_amount * range > "
             "parent_id::BIGINT GROUP BY 1"),
-           "SELECT sector FROM counterparties WHERE parent_id::BIGINT > ALL (SELECT days_past_due FROM "
-           "loans)",
+           ("SELECT sector FROM counterparties WHERE parent_id::BIGINT > ALL (SELECT days_past_due FROM "
+            "loans)"),
        }) {
     EXPECT_EQ(GetRefusal(sql), "") << sql;
   }
@@ -510,10 +507,9 @@ TEST(ReleasePolicyTest, RefusesEveryConditionThatKeepsOnlyGroupsOfOneOrTwoRows) 
   for (const char* condition : {"count(*) <= 3", "count(*) = 1000", "count(*) BETWEEN 300 AND 310",
                                 "count(DISTINCT bank_id) = 1", "count(*) FILTER (days_past_due > 90) = 1"})
     EXPECT_EQ(GetRefusal(sql + condition), "") << condition;
-  EXPECT_THAT(
-      GetRefusal("SELECT rate FROM (SELECT min(interest_rate) AS rate, count(*) = 1 AS is_single FROM loans "
-                 "GROUP BY counterparty_id) WHERE is_single"),
-      HasSubstr("row by row"));
+  EXPECT_THAT(GetRefusal("SELECT rate FROM (SELECT min(interest_rate) AS rate, count(*) = 1 AS is_single "
+                         "FROM loans GROUP BY counterparty_id) WHERE is_single"),
+              HasSubstr("row by row"));
 }
 
 TEST(ReleasePolicyTest, FollowsLabelsAndNumbersThroughUnionsAndLists) {
@@ -533,8 +529,8 @@ TEST(ReleasePolicyTest, FollowsLabelsAndNumbersThroughUnionsAndLists) {
            "SELECT sum(interest_rate) FILTER (position <= 5), sum(interest_rate) FILTER (position <= 10)" +
                kNumberedLoans,
            std::string("SELECT counterparty_id, n, sum(interest_rate) FROM loans JOIN (SELECT "
-                       "counterparty_id, row_number() OVER "
-                       "(ORDER BY count(*)) n FROM loans GROUP BY 1) USING (counterparty_id) GROUP BY 1, 2"),
+                       "counterparty_id, row_number() OVER (ORDER BY count(*)) n FROM loans GROUP BY 1) "
+                       "USING (counterparty_id) GROUP BY 1, 2"),
        }) {
     EXPECT_EQ(GetRefusal(sql), "") << sql;
   }
