@@ -77,3 +77,15 @@ def case_answer_that_cannot_be_replaced(federation: Federation) -> None:
     path.mkdir()
     federation.control_nodes("restart", "a/coordinator")
     check_rows(federation.run_command("fetch", "night", "--format", "csv"), [["7"]])
+
+
+def case_rerun_after_ended_approval(federation: Federation) -> None:
+    """A query that overflows is answered, although a policy that ends its approval is adopted meanwhile."""
+    query_file = recovery.start_with_overflowing_query(federation)
+    federation.control_nodes("kill", "d/worker1")
+    check_success(federation.run_command("submit", query_file, "--batch-id", "night"), "`submit`")
+    policy = (federation.directory / "federation.toml").read_text()
+    policy_file = federation.write_file("changed.toml", 'size_disclosure = "approved_queries"\n' + policy)
+    recovery.accept_policy(federation, policy_file, *recovery.ORGANIZATIONS)
+    federation.control_nodes("restart", "d/worker1")
+    check_rows(federation.run_command("fetch", "night", "--wait", "--format", "csv"), [["40001"]])
