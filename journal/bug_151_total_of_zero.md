@@ -4,7 +4,7 @@
 
 **Cause.** The tolerance was relative to the sum.
 
-**Fix.** It is relative to the sum of the magnitudes. Subtotals that add up to zero do not count, since any groups of a ledger may. Labels may have any Unicode space.
+**Fix.** It is relative to the sum of the magnitudes. Only a last row with a label, or with a column that it alone leaves empty, counts as a total of zero, since any groups of a ledger may. Labels may have any Unicode space.
 
 **Tests.** `csv_values.total_row_of_zero`, `CsvConversionTest.FindsATotalThatIsRoundedOrZero`.
 

@@ -215,8 +215,12 @@ class LayoutFinder {
         ++(HasSpelling(text, definition.type) ? valid_count : invalid_count);
       }
     }
-    if (valid_count > 0 || invalid_count > 0) return valid_count > invalid_count;
     const size_t value_count = fields.size() - std::ranges::count_if(fields, IsBlankField);
+    // Such as `As of,2026-12-31,,` above a blank line.
+    const bool is_labeled_value = !is_adjacent_to_header && valid_count == 1 && value_count == 2 &&
+                                  fields.size() > 2 && !IsBlankField(fields[0]) && !IsBlankField(fields[1]) &&
+                                  fields[0].text.find_first_of("0123456789") == std::string_view::npos;
+    if (valid_count > 0 || invalid_count > 0) return valid_count > invalid_count && !is_labeled_value;
     return is_adjacent_to_header && value_count >= std::min<size_t>(layout_.field_names.size(), 2);
   }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <optional>
 
 #include "common/ascii.h"
@@ -126,8 +127,13 @@ class RowWriter {
   bool IsQuotedNullText(const SqlType& type) const {
     const std::string text = ConvertToLowerCase(format_.null_text);
     const bool may_be_double = text.ends_with("nan") || text.ends_with("inf") || text.ends_with("infinity");
+    constexpr auto kBooleanTexts =
+        std::to_array<std::string_view>({"t", "true", "y", "yes", "f", "false", "n", "no"});
+    const bool may_be_boolean = std::ranges::count(kBooleanTexts, text) > 0;
     return format_.quoted_empty == "null" && text.find_first_of("0123456789") == std::string::npos &&
-           (IsIntegerOrDecimal(type) || IsTemporal(type) || (type == kDoubleType && !may_be_double));
+           (IsIntegerOrDecimal(type) || IsTemporal(type) || type.name == "UUID" ||
+            type.name.starts_with("TIME") || (type == kBooleanType && !may_be_boolean) ||
+            ((type == kDoubleType || type.name == "FLOAT") && !may_be_double));
   }
 
   void AppendLabel(std::string_view text) {

@@ -14,6 +14,16 @@ namespace {
 constexpr std::string_view kDigits = "0123456789";
 constexpr size_t kThousandsGroupDigits = 3;
 
+// Such as `-12` or `1.234`, but no date or fraction.
+bool IsIntegerPart(std::string_view text) {
+  text.remove_prefix(std::min(text.find_first_not_of("+-( "), text.size()));
+  constexpr size_t kGroupBytes = kThousandsGroupDigits + 1;
+  while (text.size() > kGroupBytes &&
+         (text[text.size() - kGroupBytes] == '.' || text[text.size() - kGroupBytes] == ' '))
+    text.remove_suffix(kGroupBytes);
+  return !text.empty() && text.find_first_not_of(kDigits) == std::string_view::npos;
+}
+
 }  // namespace
 
 CsvRecordChecker::CsvRecordChecker(const TableDefinition& table, const SourceFile& file,
@@ -79,8 +89,7 @@ bool CsvRecordChecker::MayHaveSplitValue(const CsvRecord& record) const {
     const auto& [right, is_right_quoted] = record.fields[field + 1];
     if (is_left_quoted || is_right_quoted || left.empty()) continue;
     if (right.starts_with(' ')) return true;
-    if (layout_.separator != "," || left.find_first_not_of("+-( 0123456789.") != std::string_view::npos)
-      continue;
+    if (layout_.separator != "," || !IsIntegerPart(left)) continue;
     const size_t digit_count = std::min(right.find_first_not_of(kDigits), right.size());
     const bool is_integer =
         field_columns_[field] != nullptr && field_columns_[field]->type.kind == TypeKind::kInteger;

@@ -169,7 +169,7 @@ std::string GetCanonicalPattern(const SqlType& type) {
   if (type.name == "INTERVAL") return R"(([^.]|\.\d{0,6}0*(\D|$))*)";
   if (!kFractionDigits.contains(type.name)) return "(?s).*";
   const std::string time =
-      fmt::format(R"(\d\d?:\d\d(:\d\d(\.\d{{0,{}}}0*)?)?({}))", kFractionDigits.at(type.name),
+      fmt::format(R"(\d\d?:\d\d?(:\d\d?(\.\d{{0,{}}}0*)?)?({}))", kFractionDigits.at(type.name),
                   type.name.ends_with("ZONE") ? R"(Z| ?[+-]\d\d(:?\d\d){0,2}| UTC| \w+/[\w/+-]+|)"
                                               : R"(Z|\+00(:?00)?| UTC|)");
   return type.name.starts_with("TIMESTAMP") ? fmt::format("{}([ T]{})?|-?infinity", kIsoDatePattern, time)

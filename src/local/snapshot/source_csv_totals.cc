@@ -21,7 +21,7 @@ constexpr std::string_view kPossibleLabel =
     R"((?im)(^|[\pZ*-])(sub|eind|gesamt|zwischen|end)?(total[se]?|totaal|sum|sum+[ae]|somme|(ins)?gesamt|ergebnis|all)($|[\pZ:*.]))";
 // With fewer, the last of some numbers is too often their sum by chance.
 constexpr uint64_t kMinRowsOfUnlabeledTotal = 4;
-// Of the sum of the magnitudes.
+// Of a total from the sum.
 constexpr double kMaxRelativeDeviation = 0.05;
 
 std::string FormatMatch(std::string_view pattern) {
@@ -80,8 +80,9 @@ class TotalFinder {
     const bool has_only_sums = sums.has_only_sums;
     if (has_likely_label_ && row_count_ > 1 && (has_gap_ || has_only_sums)) return {row_count_, true};
     if (number == row_count_) {
-      return {number, has_certain_label_ || has_likely_label_ ||
-                          (has_name_ ? has_gap_ && has_only_sums : has_gap_ || has_only_sums)};
+      return {number,
+              has_certain_label_ || has_likely_label_ ||
+                  (has_name_ ? has_gap_ && has_only_sums : (has_label_ && has_gap_) || has_only_sums)};
     }
     // The user expects a total, so its label alone raises the doubt.
     return {number == 0 && has_likely_label_ && format_.total_row == "skip" ? row_count_ : number};
@@ -103,15 +104,16 @@ class TotalFinder {
     }
     const SqlRow row = QueryRows(fmt::format(
         R"(SELECT labels IS NOT NULL, {}, {}, labels = 'ALL' OR regexp_matches(regexp_replace(regexp_replace()"
-        R"(labels, {}, ' '), {}, ' ', 'g'), '\p{{Lu}}|\S\s*\n\s*\S'), has_gap FROM (SELECT any_value(labels) FILTER )"
+        R"(labels, {}, ' '), {}, ' ', 'g'), '\p{{Lu}}|\S\s*\n\s*\S'), has_gap, {} FROM (SELECT any_value(labels) FILTER )"
         R"((position = {}) AS labels, {} AS has_gap FROM {}))",
         FormatMatch(kCertainLabel), FormatMatch(kLikelyLabel), QuoteString(kPossibleLabel),
-        QuoteString(words + R"()s?\b)"), row_count_, has_gap, rows_))[0];
+        QuoteString(words + R"()s?\b)"), FormatMatch(kPossibleLabel), row_count_, has_gap, rows_))[0];
     has_label_ = IsSet(row[0]);
     has_certain_label_ = IsSet(row[1]);
     has_likely_label_ = IsSet(row[2]);
     has_name_ = IsSet(row[3]);
     has_gap_ = IsSet(row[4]);
+    has_possible_label_ = IsSet(row[5]);
   }
 
   static std::string NormalizeWords(std::string name) {
@@ -151,29 +153,36 @@ class TotalFinder {
       const std::string magnitude = fmt::format("sum(abs({}))", name);
       const std::string digits = fmt::format(
           R"(max(if(is_candidate, NULL, strlen(regexp_extract({}_text, '\.(\d*[1-9])', 1)))))", name);
-      const std::string rounding = fmt::format("least(1.5 * sqrt(count({})) * pow(0.1, {}), {} * {})", name,
-                                               digits, kMaxRelativeDeviation, magnitude);
+      const std::string data_sum = fmt::format("sum(if(is_candidate, NULL, {}))", name);
+      const std::string rounding = fmt::format("1.5 * sqrt(count({})) * pow(0.1, {})", name, digits);
+      // Any row is near the sum of a column that about balances, so that sum must be exact.
+      const std::string max_deviation = fmt::format("{} * abs({})", kMaxRelativeDeviation, data_sum);
       const auto format_equality = [&](const std::string& total, const std::string& sum,
                                        const std::string& tolerance) {
         return fmt::format("coalesce(isfinite({0}) AND abs({1} - {2}) <= 1e-9 * {0} + {3}, FALSE)", magnitude,
                            total, sum, tolerance);
       };
-      const std::string tolerance = fmt::format("if({} OR bool_or(has_label), {}, 0)", has_gap_, rounding);
+      const std::string tolerance =
+          fmt::format("if({} OR bool_or(has_label), least({}, {}), 0)", has_gap_, rounding, max_deviation);
       const std::string last_tolerance =
-          has_likely_label_ ? fmt::format("{} * {} / 2", kMaxRelativeDeviation, magnitude) : tolerance;
+          has_likely_label_ ? fmt::format("greatest({}, if({} > 0, least({}, {} * {}), 0))", max_deviation,
+                                          digits, rounding, kMaxRelativeDeviation, magnitude)
+                            : tolerance;
       const std::string last_value = fmt::format("arg_max_null({}, if(is_candidate, position, 0))", name);
-      const std::string data_sum = fmt::format("sum(if(is_candidate, NULL, {}))", name);
-      // One total, a total of subtotals and rows, or only subtotals. Any groups of a ledger may add up to
-      // zero.
+      // One total, a total of subtotals and rows, or only subtotals.
       const std::string is_total =
           format_equality("2 * " + last_value, fmt::format("sum({})", name), last_tolerance) + " OR " +
           format_equality(last_value, data_sum, last_tolerance);
       const std::string has_subtotals =
-          fmt::format("{} AND abs({}) > {}",
-                      format_equality(fmt::format("sum(if(is_candidate, {}, NULL))", name), data_sum,
-                                      fmt::format("if({} > 0, {}, 0)", digits, tolerance)),
-                      data_sum, rounding);
-      checks.has_sum += fmt::format(" OR {} > 0 AND ({} OR {})", magnitude, is_total, has_subtotals);
+          format_equality(fmt::format("sum(if(is_candidate, {}, NULL))", name), data_sum,
+                          fmt::format("if({} > 0, {}, 0)", digits, tolerance));
+      // Any groups of a ledger may add up to zero, so only a last row that is set apart is a total of zero.
+      const bool may_be_zero =
+          has_likely_label_ || (has_label_ ? has_possible_label_ && !has_name_ : has_gap_);
+      const std::string is_nonzero = fmt::format("abs({}) > 1e-9 * {}", data_sum, magnitude);
+      checks.has_sum +=
+          fmt::format(" OR {} AND ({}) OR {} AND {}", may_be_zero ? magnitude + " > 0" : last_value + " <> 0",
+                      is_total, is_nonzero, has_subtotals);
       is_last_sum += " OR " + is_total;
     }
     checks.has_only_sums += " AND (" + is_last_sum + ")";
@@ -189,6 +198,7 @@ class TotalFinder {
   bool has_label_ = false;
   bool has_certain_label_ = false;
   bool has_likely_label_ = false;
+  bool has_possible_label_ = false;
   bool has_name_ = false;  // such as "Total Energies" or the currency ALL, or a second label
   bool has_gap_ = false;   // it is the only row with NULL in some column
 };

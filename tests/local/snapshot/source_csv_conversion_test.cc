@@ -382,6 +382,23 @@ TEST(CsvConversionTest, NeverSkipsALastRowThatMayBeData) {
               HasSubstr("remove it"));
 }
 
+TEST(CsvConversionTest, FindsNoTotalInAColumnThatAboutBalances) {
+  std::string content = "name,amount\n";
+  for (int row = 0; row < 200; ++row)
+    content += fmt::format("{},{}\n", row == 7 ? "Total Energies" : "x", row % 2 * 100 - 50);
+  for (const char* last_row : {",7\n", "x,0\n", "ALL,0\n", "All Saints,3\n"}) {
+    const std::string stored =
+        ReadCsv("name VARCHAR, amount INTEGER", content + last_row, {.total_row = "skip"});
+    EXPECT_EQ(std::ranges::count(stored, '\n'), 201) << last_row;
+  }
+  EXPECT_EQ(ReadCsv("a INTEGER", "a\n5\n-5\n2\n-2\n0\n", {.total_row = "skip"}), "5\n-5\n2\n-2\n0\n");
+}
+
+TEST(CsvConversionTest, SkipsALabeledValueAboveABlankLine) {
+  EXPECT_EQ(ReadCsv("a VARCHAR, d DATE, t TIME", "As of,2026-12-31,\n\na,d,t\nx,,9:5:3\n"),
+            "x|NULL|09:05:03\n");
+}
+
 TEST(CsvConversionTest, ReadsAPartitionValueInItsOwnSpelling) {
   const CsvFormat format{.decimal_separator = ",", .date_format = "%Y%m%d"};
   const std::string columns = "id INTEGER, v DECIMAL(9,3), day DATE";
