@@ -37,8 +37,17 @@ class RemainderMarker {
     return ConvertToLowerCase(node.at("column_names").back().get<std::string>());
   }
 
-  // `aliases` are those of the enclosing select list that stand for a cast to DOUBLE.
-  static bool IsCastToDouble(const Json& node, const std::set<std::string>& aliases) {
+  // The binder replaces a COALESCE of one argument with that argument.
+  static const Json* SkipCoalesce(const Json* node) {
+    while (node->contains("class") && node->at("type") == "OPERATOR_COALESCE" &&
+           node->at("children").size() == 1)
+      node = &node->at("children").front();
+    return node;
+  }
+
+  // `aliases` are those of the enclosing select lists that stand for a cast to DOUBLE.
+  static bool IsCastToDouble(const Json& expression, const std::set<std::string>& aliases) {
+    const Json& node = *SkipCoalesce(&expression);
     if (!node.contains("class")) return false;
     return (node.at("class") == "CAST" && node.at("cast_type").at("id") == "DOUBLE") ||
            (node.at("class") == "COLUMN_REF" && aliases.contains(GetColumnName(node)));
@@ -49,15 +58,23 @@ class RemainderMarker {
     std::set<std::string> own_aliases;
     const bool is_select = node.contains("select_list");
     if (is_select) {
+      own_aliases = outer_aliases;
       for (const Json& item : node.at("select_list")) {
-        if (IsCastToDouble(item, own_aliases))
-          own_aliases.insert(ConvertToLowerCase(GetString(item, "alias")));
+        const std::string alias = ConvertToLowerCase(GetString(item, "alias"));
+        if (IsCastToDouble(item, own_aliases)) {
+          own_aliases.insert(alias);
+        } else {
+          own_aliases.erase(alias);
+        }
       }
     }
     const std::set<std::string>& aliases = is_select ? own_aliases : outer_aliases;
-    if (IsCastToDouble(node, aliases)) {
+    // A typed literal has no location, like some operands of the binder's casts.
+    const bool is_literal = node.contains("cast_type") && node.at("child").at("class") == "CONSTANT" &&
+                            node.at("child").at("value").at("type").at("id") == "VARCHAR";
+    if (!is_literal && IsCastToDouble(node, aliases)) {
       explicit_casts_[node.at("query_location").get<uint64_t>()] =
-          node.contains("column_names") ? GetColumnName(node) : "";
+          SkipCoalesce(&node)->contains("column_names") ? GetColumnName(*SkipCoalesce(&node)) : "";
     }
     for (const Json& member : node) FindExplicitCasts(member, aliases);
   }

@@ -35,7 +35,7 @@ def check_answers(federation: Federation, queries: Sequence[str] | Mapping[str, 
         for sql in queries:
             reference = queries[sql] if isinstance(queries, Mapping) else sql
             rows = database.execute(f"SELECT coalesce(COLUMNS(*)::VARCHAR, '') FROM ({reference})").fetchall()
-            expected_rows = sorted([value.replace("-nan", "nan") for value in row] for row in rows)
+            expected_rows = sorted(list(row) for row in rows)
             actual_rows = sorted(check_success(federation.run_approved_sql(sql, OWNERS), sql).parse_rows())
             check_condition(actual_rows == expected_rows, f"{expected_rows} for {sql}", actual_rows)
 
@@ -78,6 +78,8 @@ def case_remainder_by_zero_depends_on_casts(federation: Federation) -> None:
             "SELECT k, sum(amount) % sum(x), sum(amount) % sum(lot)::DOUBLE FROM t GROUP BY k",
             "SELECT amount::DOUBLE AS cast_amount, cast_amount % lot, amount::DECIMAL(38,2) % lot FROM t",
             "SELECT amount::DOUBLE AS amount, amount % lot FROM t",
+            "SELECT amount % coalesce(lot::DOUBLE) FROM t",
+            "SELECT amount % coalesce(lot, 0), DOUBLE '1' FROM t",
         ],
     )
 
