@@ -24,7 +24,7 @@ void CloseInheritedDescriptors() {
   for (int descriptor = getdtablesize() - 1; descriptor > STDERR_FILENO; --descriptor) close(descriptor);
 }
 
-// Runs between vfork and exec in a multi-threaded program, so it may only make system calls.
+// Runs between fork and exec in a multi-threaded program, so it may only make system calls.
 [[noreturn]] void ExecuteInChild(char* const* arguments, const std::function<void()>& redirect,
                                  pid_t parent_id) {
   setpgid(0, 0);
@@ -62,8 +62,7 @@ void ChildProcess::Start(const std::vector<std::string>& command, const std::fun
   for (size_t index = 0; index < command.size(); ++index)
     arguments[index] = const_cast<char*>(command[index].c_str());
   const pid_t parent_id = getpid();
-  // Unlike fork, vfork copies no page table, and the child's memory is its own once it returns.
-  const pid_t process_id = vfork();
+  const pid_t process_id = fork();
   if (process_id == 0) ExecuteInChild(arguments.data(), redirect, parent_id);
   if (process_id < 0) throw std::system_error(errno, std::generic_category(), "cannot start " + command[0]);
   process_id_ = process_id;

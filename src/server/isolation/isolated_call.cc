@@ -48,6 +48,8 @@ class MemoryFile {
   MemoryFile& operator=(const MemoryFile&) = delete;
 
   int GetDescriptor() const { return descriptor_; }
+  // A child shares the offset of an inherited descriptor.
+  bool IsReadByChild() const { return lseek(descriptor_, 0, SEEK_CUR) > 0; }
 
   void WriteValue(const json& value) const {
     std::ofstream stream(GetPath(), std::ios::binary);
@@ -67,11 +69,13 @@ class MemoryFile {
   throw IsolatedCallError(fmt::format("needs more than {} s", limit.count()), /*is_timeout=*/true);
 }
 
-int WaitWithinLimits(ChildProcess& child, const IsolationLimits& limits, const std::stop_token& stop_token) {
+int WaitWithinLimits(ChildProcess& child, const MemoryFile& input, const IsolationLimits& limits,
+                     const std::stop_token& stop_token) {
   const auto deadline = std::chrono::steady_clock::now() + limits.timeout;
   while (true) {
     if (const std::optional<int> status = child.PollWaitStatus()) return *status;
-    if (child.GetPeakResidentBytes() >> 20 > limits.resident_mib) {
+    // Until its exec, the child has the memory of its parent.
+    if (input.IsReadByChild() && child.GetPeakResidentBytes() >> 20 > limits.resident_mib) {
       throw IsolatedCallError(fmt::format("needs more than {} MiB of memory", limits.resident_mib),
                               /*is_timeout=*/false);
     }
@@ -99,7 +103,7 @@ json CallInChild(const json& call, const IsolationLimits& limits, const std::sto
   input.WriteValue(call);
   ChildProcess child({"/proc/self/exe", std::string(kIsolatedCallArgument)}, input.GetDescriptor(),
                      output.GetDescriptor());
-  CheckWaitStatus(WaitWithinLimits(child, limits, stop_token), limits);
+  CheckWaitStatus(WaitWithinLimits(child, input, limits, stop_token), limits);
   return output.ReadValue();
 }
 

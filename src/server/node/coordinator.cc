@@ -95,18 +95,25 @@ class Coordinator : public Node {
     ServeCoordinators();
     ServeUsers();
     ServePolicy();
-    // Before the loops start, since it may throw.
-    monitor_.emplace(config,
-                     WebSources{context_, executor_, status_service_, egress_attribution_, ledger_registry_,
-                                [this] { CheckReadiness(); }},
-                     replicas_);
-    StartLoops(options);
-    transport_.StartServing();
-    log_.Start();
-    StartPostgresServer(config.postgres_listen_address);
+    try {
+      monitor_.emplace(config,
+                       WebSources{context_, executor_, status_service_, egress_attribution_, ledger_registry_,
+                                  [this] { CheckReadiness(); }},
+                       replicas_);
+      StartLoops(options);
+      transport_.StartServing();
+      log_.Start();
+      StartPostgresServer(config.postgres_listen_address);
+    } catch (...) {
+      StopServices();  // the members' destructors would wait for the threads that have started
+      throw;
+    }
   }
 
-  ~Coordinator() override {
+  ~Coordinator() override { StopServices(); }
+
+ private:
+  void StopServices() {
     stop_source_.request_stop();
     log_.Stop();
     transport_.Stop();
@@ -116,7 +123,6 @@ class Coordinator : public Node {
     runtime_.reset();  // its callbacks use the services
   }
 
- private:
   void ServeCoordinators() {
     for (const MessageType& type : kLogMessageTypes) {
       transport_.RegisterHandler(type, [this, &type](const Request& request) {

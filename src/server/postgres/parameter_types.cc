@@ -15,7 +15,7 @@ namespace {
 
 using nlohmann::json;
 
-constexpr size_t kMaxInferredUseCount = 64;  // each takes a few bindings of the statement
+constexpr size_t kMaxInferredUseCount = 256;  // each takes a few bindings of the statement
 
 // The type of the parameter in `plan`, or that of a cast to DOUBLE around it.
 std::optional<SqlType> FindParameterType(const json& plan) {
@@ -78,19 +78,29 @@ json InferRequestedTypes(const json& request) {
   PublicDatabase database(catalog);
   const auto sql = request.at("sql").get<std::string>();
   const auto declared_types = request.at("declared_types").get<std::vector<TypeOid>>();
-  std::vector<std::string> placeholders(declared_types.size());
-  std::ranges::transform(declared_types, placeholders.begin(), FormatPlaceholder);
   std::vector<std::optional<SqlType>> types(declared_types.size());
-  size_t use_count = 0;
-  for (const SqlToken& token : TokenizeSql(sql)) {
-    if (token.kind != SqlToken::Kind::kParameter) continue;
-    const size_t index = CountParameters(token.text) - 1;
-    if (!IsStringType(declared_types.at(index)) || ++use_count > kMaxInferredUseCount) continue;
-    const size_t offset = token.text.data() - sql.data();
-    const std::optional<SqlType> type =
-        InferTypeOfUse(database, {BindParameters(sql.substr(0, offset), placeholders),
-                                  BindParameters(sql.substr(offset + token.text.size()), placeholders)});
-    if (GetTypeRank(type) > GetTypeRank(types[index])) types[index] = type;
+  // An untyped NULL in place of another parameter can make a call ambiguous, as in year($1) + month($2).
+  for (const char* open_placeholder : {"NULL", "NULL::DATE", "NULL::INTEGER"}) {
+    std::vector<std::string> placeholders;
+    std::vector<bool> is_open;
+    for (size_t index = 0; index < types.size(); ++index) {
+      is_open.push_back(IsStringType(declared_types[index]) && !types[index]);
+      placeholders.push_back(
+          is_open.back()
+              ? open_placeholder
+              : FormatPlaceholder(types[index] ? GetResultType(*types[index]).oid : declared_types[index]));
+    }
+    size_t use_count = 0;
+    for (const SqlToken& token : TokenizeSql(sql)) {
+      if (token.kind != SqlToken::Kind::kParameter) continue;
+      const size_t index = CountParameters(token.text) - 1;
+      if (!is_open.at(index) || ++use_count > kMaxInferredUseCount) continue;
+      const size_t offset = token.text.data() - sql.data();
+      const std::optional<SqlType> type =
+          InferTypeOfUse(database, {BindParameters(sql.substr(0, offset), placeholders),
+                                    BindParameters(sql.substr(offset + token.text.size()), placeholders)});
+      if (GetTypeRank(type) > GetTypeRank(types[index])) types[index] = type;
+    }
   }
   return types;
 }

@@ -24,6 +24,16 @@ const json& GetType(const json& expression) {
                                             : expression.at("value").at("type");
 }
 
+size_t GetScale(const json& type) {
+  const json& details = type.at("type_info");
+  return details.is_object() ? details.value("scale", size_t{0}) : 0;
+}
+
+size_t CountFractionDigits(const std::string& number) {
+  const size_t point_offset = number.find('.');
+  return point_offset == std::string::npos ? 0 : number.find_last_not_of('0') - point_offset;
+}
+
 json MakeOutline(const json& node);
 
 json MakeCastOutline(const json& cast) {
@@ -32,11 +42,14 @@ json MakeCastOutline(const json& cast) {
   const std::string family = GetTypeFamily(cast.at("return_type"));
   const bool has_type = child.contains("return_type") || child.contains("value");
   if (has_type && family == GetTypeFamily(GetType(child))) return outline;
-  if (outline != kConstant) return {family, outline};
   // The text of a DECIMAL depends on its scale.
-  return family == "VARCHAR" && has_type
-             ? GetType(child).value(json::json_pointer("/type_info/scale"), json(0))
-             : outline;
+  if (family == "VARCHAR" && has_type) return {family, outline, GetScale(GetType(child))};
+  if (outline != kConstant) return {family, outline};
+  // A string that is compared with a number is rounded to that number's scale.
+  const json text = child.value(json::json_pointer("/value/value"), json());
+  const bool is_rounded =
+      family == "exact" && text.is_string() && CountFractionDigits(text) > GetScale(cast.at("return_type"));
+  return is_rounded ? json{family, text} : outline;
 }
 
 json MakeOutline(const json& node) {

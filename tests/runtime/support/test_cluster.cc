@@ -33,8 +33,8 @@ TestCluster::TestCluster(const TestFederation& data, TestClusterOptions options)
       federation_(data.GetCatalog().federation),
       network_(ListOrganizations(federation_)) {
   for (auto& [name, organization] : federation_.organizations) {
+    organization.coordinator_address = ports_.ReserveAddress();
     CreateTransport({name});
-    organization.coordinator_address = GetTransport({name}).GetListenAddress();
   }
   for (const std::string& name : ListOrganizations(federation_)) {
     StartCoordinator({name});
@@ -69,7 +69,7 @@ void TestCluster::CreateTransport(const NodeId& id) {
   TransportOptions options = network_.MakeOptions(
       id.organization, is_coordinator ? Role::kCoordinator : Role::kWorker, GetNodeName(id));
   const std::string& address = federation_.organizations.at(id.organization).coordinator_address;
-  if (is_coordinator && !address.empty()) options.listen_address = address;
+  if (is_coordinator) options.listen_address = address;
   if (options_.tap) {
     options.tap = [this, sender = id.organization](const EgressKey& key, std::string_view,
                                                    const Message& message) {

@@ -14,6 +14,7 @@
 #include "runtime/runtime_worker.h"
 #include "tests/common/support/wait_until.h"
 #include "tests/local/support/test_federation.h"
+#include "tests/net/support/port_reservations.h"
 #include "tests/net/support/test_network.h"
 
 namespace tercet {
@@ -103,6 +104,7 @@ class TestCluster {
   Federation federation_;
   const TestNetwork network_;
   const TemporaryDirectory directory_;
+  PortReservations ports_;
   std::map<std::string, std::map<std::string, Batch>> batches_;  // by organization, then batch ID
   std::mutex mutex_;
   std::map<std::string, PartyResults> results_;

@@ -52,14 +52,6 @@ TestDeployment::TestDeployment(DeploymentOptions options) : options_(std::move(o
 
 TestDeployment::~TestDeployment() = default;
 
-// A bound socket that does not listen keeps the port for a node, also while it is stopped.
-std::string TestDeployment::ReserveAddress() {
-  auto& socket = reserved_ports_.emplace_back(io_context_, asio::ip::tcp::v4());
-  socket.set_option(asio::socket_base::reuse_address(true));
-  socket.bind({asio::ip::address_v4::loopback(), 0});
-  return FormatEndpoint(socket.local_endpoint());
-}
-
 std::string TestDeployment::CreateOrganization(const std::string& organization, size_t worker_count) {
   const fs::path directory = directory_.GetPath() / organization;
   const fs::path federation_file = directory_.GetPath() / "federation.toml";
@@ -69,11 +61,11 @@ std::string TestDeployment::CreateOrganization(const std::string& organization, 
     SaveCredentials(IssueCredentials(authority, role, name), files);
     return files;
   };
-  const std::string coordinator_address = ReserveAddress();
+  const std::string coordinator_address = ports_.ReserveAddress();
   for (size_t index = 0; index <= worker_count; ++index) {
     const Role role = index == 0 ? Role::kCoordinator : Role::kWorker;
     const std::string name = index == 0 ? "coordinator" : fmt::format("worker{}", index);
-    const std::string address = index == 0 ? coordinator_address : ReserveAddress();
+    const std::string address = index == 0 ? coordinator_address : ports_.ReserveAddress();
     NodeConfig config{organization,
                       role,
                       name,

@@ -1,8 +1,6 @@
 // A federation of real nodes in this process, connected by mutual TLS on loopback.
 #pragma once
 
-#include <asio/io_context.hpp>
-#include <asio/ip/tcp.hpp>
 #include <functional>
 #include <map>
 #include <memory>
@@ -14,6 +12,7 @@
 #include "server/client/client.h"
 #include "server/node/node.h"
 #include "tests/common/support/wait_until.h"
+#include "tests/net/support/port_reservations.h"
 #include "tests/server/support/crashing_disk.h"
 
 namespace tercet {
@@ -75,14 +74,12 @@ class TestDeployment {
   bool HasSentText(const std::string& text) const;
 
  private:
-  std::string ReserveAddress();
   // Returns the organization's section of the federation file.
   std::string CreateOrganization(const std::string& organization, size_t worker_count);
 
   DeploymentOptions options_;
   TemporaryDirectory directory_;
-  asio::io_context io_context_;
-  std::vector<asio::ip::tcp::socket> reserved_ports_;
+  PortReservations ports_;
   std::map<std::string, NodeConfig> node_configs_;
   mutable std::mutex mutex_;
   std::vector<SentMessage> sent_messages_;
