@@ -53,11 +53,20 @@ Sources LineageTracer::TracePickedValues(const AggregateCall& call, const Identi
         result[{kPickedValue, source.origin}].Merge(resolution);
     }
   }
+  // An extreme of the distance to each of many unrelated values is the row next to that value.
+  const auto is_threshold = [&](const Source& source) {
+    return graph_.IsReleasable(source.origin) && graph_.HasManyValues(source.origin) &&
+           ListExactSources(scans.group_sources).contains(source) &&
+           links_.ListSeparatedSources(source.origin.scan_id).empty();
+  };
+  const bool has_threshold =
+      PicksValue(call) && std::ranges::any_of(ListExactSources(TraceValue(call.arguments[0])), is_threshold);
   for (const auto& [source, resolution] : TraceValue(call.arguments[0])) {
     if (!graph_.IsProtected(source)) continue;
     const GroupSize max_size =
         PicksValue(call) || source.is_from_small_group ? GroupSize::kSmall : GroupSize::kSingleRow;
-    if (std::min(scans.group_size, EstimateJoinedGroupSize(scans, source.origin)) <= max_size ||
+    if (has_threshold ||
+        std::min(scans.group_size, EstimateJoinedGroupSize(scans, source.origin)) <= max_size ||
         CanSelectFewRows(call, scans.group_sources, source.origin))
       result[{kRowValue, source.origin, /*is_from_small_group=*/true}].Merge(resolution);
   }

@@ -20,6 +20,7 @@ GroupingShape LineageTracer::DescribeGrouping(const PlanPtr& input, const std::v
     if (!options_.is_releasable(source.origin.column.table)) keys.insert(source.origin);
     shape.key_count = std::max<size_t>({shape.key_count, keys.size(), 1});
   }
+  std::set<Origin> row_numbers;
   for (const ExpressionPtr& group : groups) {
     ResultCounts classes;
     bool reads_row_number = false;
@@ -27,6 +28,7 @@ GroupingShape LineageTracer::DescribeGrouping(const PlanPtr& input, const std::v
       if (!source.IsDirect() || resolution.IsExact() || !graph_.HasManyValues(source.origin)) continue;
       classes.Merge(resolution.GetClasses());
       reads_row_number |= source.origin.is_row_number;
+      if (source.origin.is_row_number) row_numbers.insert(source.origin);
       shape.is_arbitrary_split |=
           (graph_.IsRowIdentifier(source.origin) && !options_.is_releasable(source.origin.column.table)) ||
           (resolution.GetClasses().HasRemainder() && !graph_.ListProtectedSources({source}).empty());
@@ -37,6 +39,8 @@ GroupingShape LineageTracer::DescribeGrouping(const PlanPtr& input, const std::v
     shape.class_count *= std::max(count, 1.0);
     if (reads_row_number) shape.row_number_class_count *= count;
   }
+  // Tiles within tiles are the digits of a row number.
+  shape.is_arbitrary_split |= row_numbers.size() > 1 && shape.row_number_class_count > kFewValuesBound;
   return shape;
 }
 
@@ -54,7 +58,8 @@ std::map<Source, GroupSize> LineageTracer::TraceLabels(const PlanPtr& input,
                                                        const std::vector<ExpressionPtr>& groups,
                                                        std::set<Source>& grouping) {
   std::map<Source, GroupSize> labeled;
-  std::map<Source, double> label_counts;  // of the labels with few values
+  std::map<Source, double> label_counts;                      // of the labels with few values
+  std::map<Source, std::map<ColumnId, double>> series_sizes;  // by scan of few constant rows
   const bool has_key = std::ranges::any_of(grouping, [&](const Source& source) {
     return !graph_.IsReleasable(source.origin) && graph_.IsIdentifier(source.origin);
   });
@@ -63,12 +68,22 @@ std::map<Source, GroupSize> LineageTracer::TraceLabels(const PlanPtr& input,
     for (const auto& [label, resolution] : ExpandSummaries(input, group)) {
       if (!label.IsDirect() || !graph_.IsReleasable(label.origin)) continue;
       const std::set<Source> separated = links_.ListSeparatedSources(label.origin.scan_id);
+      // However few its values are, a label that equals a row number is one.
+      for (const Source& equal : graph_.AddEqualSources({label}, /*requires_many_values=*/false)) {
+        if (equal.origin.is_row_number && resolution.IsExact()) grouping.insert(equal);
+      }
+      if (label.origin.has_few_rows) {
+        for (const Source& source : separated)
+          series_sizes[source][label.origin.scan_id] =
+              static_cast<double>(std::min(options_.count_results(input, group), kFewValuesBound));
+      }
       if (!HasManyLabels(input, group, label.origin, resolution)) {
         for (const Source& source : separated) split.emplace(source, 1).first->second *= kFewValuesBound;
         continue;
       }
       const bool is_key = graph_.IsIdentifier(label.origin);
       for (const Source& source : separated) {
+        if (source.origin.is_row_number) grouping.insert(source);
         GroupSize& size = labeled.emplace(source, GroupSize::kSmall).first->second;
         if (is_key) continue;
         size = GroupSize::kSingleRow;
@@ -85,6 +100,13 @@ std::map<Source, GroupSize> LineageTracer::TraceLabels(const PlanPtr& input,
       if (count > kFewValuesBound) labeled[source] = GroupSize::kSingleRow;
     }
   }
+  // Several short series can be the digits of a long one.
+  for (const auto& [source, sizes] : series_sizes) {
+    double count = 1;
+    for (const auto& [scan_id, size] : sizes) count *= size;
+    if (count > kFewValuesBound && (graph_.IsProtected(source) || source.origin.is_row_number))
+      grouping.insert(source);
+  }
   return labeled;
 }
 
@@ -96,8 +118,10 @@ bool LineageTracer::HasManyLabels(const PlanPtr& input, const ExpressionPtr& gro
 }
 
 bool LineageTracer::NumbersAllRows(const Origin& number, std::set<Source> grouping) {
+  const std::set<Source> copies =
+      graph_.AddEqualSources({{kRowValue, number}}, /*requires_many_values=*/false);
   const auto can_label_partition = [&](const Source& source) {
-    return source.origin.IsScanColumn() && graph_.HasManyValues(source.origin);
+    return !copies.contains(source) && source.origin.IsScanColumn() && graph_.HasManyValues(source.origin);
   };
   if (std::ranges::any_of(grouping, can_label_partition)) return true;
   grouping.insert(fixed_sources_.begin(), fixed_sources_.end());
@@ -123,11 +147,12 @@ IdentifiedScans LineageTracer::IdentifyScans(const PlanPtr& input, const std::ve
   for (const auto& [source, resolution] : scans.group_sources) {
     if (!source.IsDirect() || !source.origin.is_row_number) continue;
     // A partition can have fewer rows than a remainder has results.
-    const bool is_exact = resolution.IsExact() || (resolution.GetClasses().HasRemainder() &&
-                                                   !numbered_partitions_[source.origin].empty());
-    scans.includes_all |= is_exact && NumbersAllRows(source.origin, grouping);
+    scans.includes_all |= resolution.GetClasses().HasRemainder() &&
+                          !numbered_partitions_[source.origin].empty() &&
+                          NumbersAllRows(source.origin, grouping);
   }
   for (const Source& source : grouping) {
+    scans.includes_all |= source.origin.is_row_number && NumbersAllRows(source.origin, grouping);
     if (source.use == kRowValue && scans.grouped.contains(source.origin.scan_id)) scans.causes.insert(source);
   }
   return scans;

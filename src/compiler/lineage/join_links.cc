@@ -11,7 +11,7 @@ namespace tercet::lineage {
 void JoinLinks::RecordTest(const Sources& operands, bool is_inequality) {
   Link link{.is_inequality = is_inequality};
   for (const auto& [source, resolution] : operands) {
-    if (source.use == SourceUse::kRowSelector || !source.origin.IsScanColumn()) continue;
+    if (source.use == SourceUse::kRowSelector || source.origin.is_summary) continue;
     link.operands[source] = resolution;
     link.scans.insert(source.origin.scan_id);
   }
@@ -61,7 +61,8 @@ std::set<Source> JoinLinks::ListSeparatedSources(ColumnId scan_id, bool counts_m
   // A lookup by a declared key has one label per value of that key, whatever else is tested.
   std::set<Source> keys = separated;
   const auto is_protected = [&](const Source& source) { return graph_.IsProtected(source); };
-  std::erase_if(keys, is_protected);
+  std::erase_if(keys,
+                [&](const Source& source) { return is_protected(source) || source.origin.is_row_number; });
   if (graph_.ListScansWithUniqueKey(keys, /*requires_many_values=*/true).contains(scan_id) &&
       std::ranges::none_of(graph_.AddEqualSources(keys, /*requires_many_values=*/true), is_protected))
     return keys;
