@@ -3,6 +3,6 @@
 - **Found by** an independent test of the compiler's rewrites, by a model.
 - **Symptom.** `EXISTS (... WHERE t.k = r.k GROUP BY t.k HAVING ln(sum(amount)) > 2)` failed on a key that `r` lacks.
 - **Cause.** Decorrelation pulls the correlation up into the join. Later filters stayed below it, or joined it in one unordered condition.
-- **Fix.** A later conjunct that can raise an error becomes a `CASE` on the pulled predicates. That includes the comparison of `IN`. A join inside the subquery whose condition can raise one is not pulled.
+- **Fix.** A subquery with a later conjunct or join condition that can raise an error is joined with the distinct outer values first. A comparison in a secret join of more than 2^22 possible pairs is exempt (bug 206). A first version used a `CASE` (bug 198).
 - **Tests.** `rewrites.failing_having_in_correlated_subquery`, `OwnerStatementsTest.ACorrelationGuardsTheOperatorsAboveIt`.
-- **Cost.** No entry of `plan_costs.csv` changed.
+- **Cost.** Such a subquery costs a `DISTINCT` and a second join. No entry of `plan_costs.csv` changed.

@@ -49,11 +49,10 @@ std::string PrintRenaming(const std::string& source, const std::vector<PlanColum
   return fmt::format("{} FROM {}", PrintSelectList(positions, columns), source);
 }
 
-// DuckDB restores a column that is a sort key from that key, which has lost the sign of -0.0.
+// DuckDB restores a value that is a sort key from that key, which has lost the sign of -0.0.
 std::string PrintSortKey(const ExpressionPtr& key) {
   const std::string text = PrintExpression(key);
-  return key->kind == ExpressionKind::kColumn && key->type == kDoubleType ? fmt::format("({} + 0)", text)
-                                                                          : text;
+  return key->type == kDoubleType ? fmt::format("({} + 0)", text) : text;
 }
 
 // The keys of a call with DISTINCT must be its arguments.
@@ -131,7 +130,8 @@ class WindowCallPrinter {
   // The FROM item of the printed calls.
   std::string PrintSource(const std::string& input) const {
     Strings items = {"*"};
-    for (const auto& [definition, name] : added_columns_) items.push_back(definition + " AS " + name);
+    for (const auto& [definition, name] : added_columns_)
+      items.push_back(fmt::format("{} AS {}", definition, name));
     return added_columns_.empty() ? input : fmt::format("(SELECT {} FROM {})", JoinWithCommas(items), input);
   }
 

@@ -7,8 +7,8 @@
 
 namespace tercet {
 
-// True if substituting `definitions` adds few nodes to each of `expressions`, beyond one copy of a definition.
-// Code that substitutes through any number of projections must stop where this fails.
+// True if substituting `definitions` adds few nodes to each of `expressions`, beyond one copy of a
+// definition. Code that substitutes through any number of projections must stop where this fails.
 bool CanSubstitute(const std::vector<ExpressionPtr>& expressions, const Substitution& definitions);
 
 }  // namespace tercet

@@ -79,14 +79,32 @@ TEST_F(OwnerStatementsTest, AnInnerFilterGuardsAnOuterOne) {
 
 TEST_F(OwnerStatementsTest, ACorrelationGuardsTheOperatorsAboveIt) {
   ExpectReferenceAnswers(
-      {"SELECT count(*) FROM r WHERE EXISTS (SELECT 1 FROM t WHERE t.k = r.k GROUP BY t.k HAVING ln(99 - "
-       "max(amount)) > r.k)",
+      {("SELECT count(*) FROM r WHERE EXISTS (SELECT 1 FROM t WHERE t.k = r.k GROUP BY t.k HAVING ln(99 - "
+        "max(amount)) > r.k)"),
        "SELECT count(*) FROM r WHERE NOT EXISTS (FROM (FROM t WHERE t.k = r.k) WHERE amount::TINYINT > 9)",
+       ("SELECT count(*) FROM (FROM t WHERE k < 3) o WHERE k IN (SELECT amount * 100 FROM t WHERE t.k = o.k "
+        "AND t.bank = o.bank)"),
+       "SELECT count(*) FROM r WHERE k < ALL (SELECT amount * 100 FROM t WHERE t.k = r.k)",
        "SELECT count(*) FROM r WHERE k IN (SELECT amount::TINYINT FROM t WHERE t.k = r.k)",
        "SELECT k, (SELECT count(*) FROM (FROM t WHERE t.k = r.k) WHERE amount * 100 > 300) FROM r",
-       "SELECT k, EXISTS (FROM (FROM t WHERE t.k = r.k) u WHERE EXISTS (FROM r w WHERE w.k = "
-       "u.amount::TINYINT)) "
-       "FROM r"});
+       ("SELECT k, EXISTS (FROM (FROM t WHERE t.k = r.k) u WHERE EXISTS (FROM r w WHERE w.k = "
+        "u.amount::TINYINT)) FROM r")});
+}
+
+TEST_F(OwnerStatementsTest, CorrelatedComparisonsWithArithmeticStayLinear) {
+  Catalog catalog = federation_.GetCatalog();
+  for (auto& [table, manifests] : catalog.manifests) {
+    for (auto& [owner, manifest] : manifests) manifest.row_bound = uint64_t{1} << 27;
+  }
+  std::vector<QueryText> queries;
+  for (const char* condition : {"amount > ALL (SELECT amount * 2 FROM t u WHERE u.k = t.k)",
+                                "amount IN (SELECT amount * 2 FROM t u WHERE u.k = t.k)",
+                                "EXISTS (FROM t u WHERE u.k = t.k QUALIFY amount * 2 > max(amount) OVER ())"})
+    queries.push_back({condition, fmt::format("SELECT count(*) FROM t WHERE {}", condition)});
+  for (const QueryPlan& query : CompileBatch(catalog, queries, {.recipient = "c"}).queries) {
+    EXPECT_EQ(query.refusal, std::nullopt) << query.name;
+    EXPECT_LT(query.cost.bytes, uint64_t{4'000} << 28) << query.name;
+  }
 }
 
 TEST_F(OwnerStatementsTest, ChainedProjectionsAreNotExpanded) {
@@ -121,6 +139,10 @@ TEST_F(OwnerStatementsTest, NegativeZeroKeepsItsSign) {
     for (const SqlRow& row : result.answer.rows.rows)
       EXPECT_EQ(std::signbit(std::get<double>(row[1])), std::get<BigInt>(row[0]) < 2);
   }
+}
+
+TEST_F(OwnerStatementsTest, AReproducibleProductKeepsTheSignOfZero) {
+  ExpectReferenceAnswers({"SELECT bank, 1 / product(-x) < 0 FROM t WHERE amount < 3 GROUP BY bank"});
 }
 
 TEST_F(OwnerStatementsTest, StringsBeyondTheMemoryLimitFailOnlyTheirQuery) {

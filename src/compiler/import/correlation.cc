@@ -6,11 +6,14 @@
 #include "compiler/import/set_operations.h"
 #include "plan/analysis/expression_bounds.h"
 #include "plan/analysis/overflow.h"
-#include "plan/substitution_size.h"
 #include "plan/expression_traits.h"
+#include "plan/substitution_size.h"
 
 namespace tercet::importer {
 namespace {
+
+// Up to this many pairs of rows, a join is affordable whatever its condition.
+constexpr uint64_t kMaxGuardedPairs = uint64_t{1} << 22;
 
 // A placeholder is a Scan without a table name, whose only column index is the domain's ID.
 bool IsPlaceholder(const PlanPtr& plan, const CorrelationDomain& domain) {
@@ -70,28 +73,37 @@ bool AddsErrors(const ExpressionPtr& expression, const PulledSubquery& input, Pl
   return CanRaiseError(expression, bounds, analyzer.GetDatabase());
 }
 
-void AddPredicate(PulledSubquery& subquery, const ExpressionPtr& predicate, PlanAnalyzer& analyzer) {
-  std::vector<ExpressionPtr> correlated;
+// False if a conjunct of `predicate` could raise an error in a row that the pulled predicates remove: the
+// conjuncts of a join's condition have no order, and one that reads only one input moves into that.
+bool CanAddPredicate(const PlanPtr& outer, const PulledSubquery& subquery, const ExpressionPtr& predicate,
+                     PlanAnalyzer& analyzer) {
+  const auto is_secret = [&](const PlanPtr& plan) {
+    return !HasPlaceholder(plan) && analyzer.GetPlacement(plan).placement == Placement::kSecret;
+  };
+  return std::ranges::all_of(
+      SplitConjunction(Substitute(predicate, subquery.computed)), [&](const ExpressionPtr& conjunct) {
+        const ColumnUse use = GetColumnUse(conjunct, subquery.plan);
+        if (!use.reads_inner || !AddsErrors(conjunct, subquery, analyzer)) return true;
+        // A large secret join needs the plain comparison to bound its pairs, so its operands run on all rows.
+        return use.reads_outer &&
+               is_secret(
+                   MakeJoin(JoinType::kInner, outer, subquery.plan, MakeConjunction(subquery.predicates))) &&
+               !(is_secret(subquery.plan) && CanFail(conjunct)) &&
+               analyzer.GetRowBound(outer) >
+                   kMaxGuardedPairs / std::max<uint64_t>(analyzer.GetRowBound(subquery.plan), 1);
+      });
+}
+
+void AddPredicate(PulledSubquery& subquery, const ExpressionPtr& predicate) {
   std::vector<ExpressionPtr> uncorrelated;
-  std::vector<ExpressionPtr> guarded;
   for (const ExpressionPtr& conjunct : SplitConjunction(Substitute(predicate, subquery.computed))) {
     if (IsCallOf(conjunct, {Function::kIsNotDistinctFrom}) &&
         AreEqual(conjunct->arguments[0], conjunct->arguments[1]))
       continue;
     if (SelectsOneRowNumber(conjunct, subquery.row_numbers)) subquery.has_at_most_one_row = true;
-    const ColumnUse use = GetColumnUse(conjunct, subquery.plan);
-    if (use.reads_inner && AddsErrors(conjunct, subquery, analyzer)) {
-      guarded.push_back(conjunct);
-    } else {
-      (subquery.plan == nullptr || use.reads_outer ? correlated : uncorrelated).push_back(conjunct);
-    }
+    const bool is_correlated = subquery.plan == nullptr || GetColumnUse(conjunct, subquery.plan).reads_outer;
+    (is_correlated ? subquery.predicates : uncorrelated).push_back(conjunct);
   }
-  // The conjuncts of a join's condition have no order, and one that reads only one input moves into that.
-  if (!guarded.empty()) {
-    correlated.push_back(MakeCase(
-        {MakeConjunction(subquery.predicates), MakeConjunction(std::move(guarded)), MakeBoolean(false)}));
-  }
-  std::ranges::move(correlated, std::back_inserter(subquery.predicates));
   if (!uncorrelated.empty())
     subquery.plan = MakeFilter(subquery.plan, MakeConjunction(std::move(uncorrelated)));
 }
@@ -146,7 +158,8 @@ class PredicatePuller {
     Result input = PullNode(node->inputs[0]);
     if (!input || !CanSubstitute(GetExpressions(node->op), input->computed)) return std::nullopt;
     if (const auto* filter = node->GetIf<Filter>()) {
-      AddPredicate(*input, filter->predicate, builder_.GetAnalyzer());
+      if (!CanAddPredicate(outer_, *input, filter->predicate, builder_.GetAnalyzer())) return std::nullopt;
+      AddPredicate(*input, filter->predicate);
       return input;
     }
     const Operator op = MapExpressions(
@@ -155,7 +168,9 @@ class PredicatePuller {
       return PullProject(*project, *node, *std::move(input));
     const std::optional<KeyPredicates> keys = SplitKeyPredicates(*input);
     if (!keys || input->plan == nullptr) return std::nullopt;
-    const auto adds_errors = [&](const ExpressionPtr& expression) { return AddsErrors(expression, *input, builder_.GetAnalyzer()); };
+    const auto adds_errors = [&](const ExpressionPtr& expression) {
+      return AddsErrors(expression, *input, builder_.GetAnalyzer());
+    };
     if (std::ranges::any_of(GetExpressions(op), adds_errors) ||
         CanSumOverflow(MakeNode(op, {}, node->columns), *input))
       return std::nullopt;
@@ -194,7 +209,8 @@ class PredicatePuller {
     Project inner{MakeColumns(columns)};
     for (size_t index = 0; index < project.expressions.size(); ++index) {
       const ExpressionPtr& expression = project.expressions[index];
-      if (input.plan == nullptr || IsColumn(expression) || AddsErrors(expression, input, builder_.GetAnalyzer()) ||
+      if (input.plan == nullptr || IsColumn(expression) ||
+          AddsErrors(expression, input, builder_.GetAnalyzer()) ||
           GetColumnUse(expression, input.plan).reads_outer) {
         input.computed[node.columns[index].id] = expression;
       } else {
@@ -264,7 +280,8 @@ class PredicatePuller {
     if (left->plan == nullptr) {
       // DuckDB joins the domain with an ungrouped aggregate, so that an empty input has a row too. That join
       // keeps the number of rows, so it can be applied to the outer plan itself.
-      AddPredicate(*right, condition, builder_.GetAnalyzer());
+      if (!CanAddPredicate(outer_, *right, condition, builder_.GetAnalyzer())) return std::nullopt;
+      AddPredicate(*right, condition);
       if (join.type != JoinType::kLeft || !right->has_at_most_one_row) return std::nullopt;
       const JoinResult extended = BuildLeftJoin(builder_, {outer_, *std::move(right)});
       outer_ = extended.plan;
@@ -279,7 +296,8 @@ class PredicatePuller {
                    node.columns.end());
     ColumnSet readable = GetColumns(left->plan);
     readable.merge(GetColumns(right->plan));
-    if (!ReadsOnly(condition, readable) || AddsErrors(condition, *left, builder_.GetAnalyzer())) return std::nullopt;
+    if (!ReadsOnly(condition, readable) || AddsErrors(condition, *left, builder_.GetAnalyzer()))
+      return std::nullopt;
     left->plan = MakeNode(Join{join.type, condition}, {left->plan, right->plan}, std::move(columns));
     if (join.type == JoinType::kLeft && !right->has_at_most_one_row) {
       left->has_at_most_one_row = false;
@@ -288,7 +306,7 @@ class PredicatePuller {
     return left;
   }
 
-  PulledSubquery PullInnerJoin(const ExpressionPtr& condition, PulledSubquery left, PulledSubquery right) {
+  Result PullInnerJoin(const ExpressionPtr& condition, PulledSubquery left, PulledSubquery right) {
     if (left.plan != nullptr && right.plan != nullptr) {
       left.plan = builder_.AddJoin(JoinType::kInner, left.plan, right.plan, MakeBoolean(true));
     } else if (left.plan == nullptr) {
@@ -298,7 +316,8 @@ class PredicatePuller {
     left.computed.merge(right.computed);
     left.has_at_most_one_row = left.has_at_most_one_row && right.has_at_most_one_row;
     left.row_numbers.clear();
-    AddPredicate(left, condition, builder_.GetAnalyzer());
+    if (!CanAddPredicate(outer_, left, condition, builder_.GetAnalyzer())) return std::nullopt;
+    AddPredicate(left, condition);
     return left;
   }
 
@@ -372,10 +391,12 @@ Decorrelation Decorrelate(PlanBuilder& builder, const PlanPtr& outer, const Corr
                           const PlanPtr& subquery, const ExpressionPtr& condition) {
   PredicatePuller puller(builder, outer, domain, subquery);
   std::optional<PulledSubquery> pulled = puller.PullNode(subquery);
+  if (pulled && !CanAddPredicate(puller.GetOuter(), *pulled, condition, builder.GetAnalyzer()))
+    pulled.reset();
   Decorrelation result =
       pulled ? Decorrelation{puller.GetOuter(), *std::move(pulled)}
              : Decorrelation{outer, {.plan = ExpandPlaceholders(builder, outer, domain, subquery)}};
-  AddPredicate(result.subquery, condition, builder.GetAnalyzer());
+  AddPredicate(result.subquery, condition);
   return result;
 }
 

@@ -74,7 +74,7 @@ PlanPtr DeterminePublicResults(const PlanPtr& plan, PassContext& context) {
 }
 
 PlanPtr DetermineLocalResults(const PlanPtr& plan, PassContext& context) {
-  const PlanPtr ordered = RewriteKeepingOrder(
+  PlanPtr ordered = RewriteKeepingOrder(
       plan, [&](const PlanPtr& node) { return context.IsLocal(node) ? BreakNodeTies(node, context) : node; });
   ColumnSet results;
   CollectCommonResults(ordered, context, results);

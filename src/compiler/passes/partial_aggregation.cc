@@ -5,8 +5,8 @@
 #include "compiler/passes/join_aggregation.h"
 #include "compiler/passes/owner_column.h"
 #include "plan/expression_simplifier.h"
-#include "plan/substitution_size.h"
 #include "plan/expression_traits.h"
+#include "plan/substitution_size.h"
 
 namespace tercet {
 namespace {

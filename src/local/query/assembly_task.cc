@@ -115,8 +115,9 @@ AssemblyInput ReadInput(const LocalTaskFiles& files, std::span<const size_t> lay
     VisitBundle(path, [&](std::string name, std::string content) {
       if (name == RelationErrors::kSection) {
         error_section.emplace(std::move(name), std::move(content));
-      } else if (names.contains(name) && (byte_count += content.size()) <= max_bytes) {
-        input.subpartitions.emplace(std::move(name), std::move(content));
+      } else if (names.contains(name)) {
+        byte_count += content.size();
+        if (byte_count <= max_bytes) input.subpartitions.emplace(std::move(name), std::move(content));
       }
     });
     input.errors.MergeSection(error_section);

@@ -30,13 +30,13 @@ const std::map<std::string, Strings>& GetPatterns() {
       {"consistent",
        {"WITH r AS MATERIALIZED (<relation>) <check>", "WITH r AS MATERIALIZED (<relation>) <check>",
         "WITH r AS MATERIALIZED (<relation>) <check>", "WITH r AS MATERIALIZED (<tied>) <sum_check>",
-        "SELECT max(n) FROM (SELECT count(DISTINCT a) n FROM (SELECT g, <call> OVER (PARTITION BY g) a FROM "
-        "<rows>) GROUP BY g)",
-        "WITH RECURSIVE r AS MATERIALIZED (FROM lookup ORDER BY tie LIMIT 2), s(v, n) AS (SELECT p, 0 FROM r "
-        "UNION ALL SELECT v, n + 1 FROM s WHERE n < 1) SELECT (SELECT sum(v) FROM s) + 2 * (SELECT sum(q) "
-        "FROM r)",
-        "SELECT count(*) > 0, <reads_b> FROM (SELECT k, <sibling> b FROM t GROUP BY k HAVING sum(amount) = "
-        "(SELECT max(s) FROM (SELECT sum(amount) s FROM t GROUP BY k)))"}},
+        ("SELECT max(n) FROM (SELECT count(DISTINCT a) n FROM (SELECT g, <call> OVER (PARTITION BY g) a FROM "
+         "<rows>) GROUP BY g)"),
+        ("WITH RECURSIVE r AS MATERIALIZED (FROM lookup ORDER BY tie LIMIT 2), s(v, n) AS (SELECT p, 0 FROM "
+         "r UNION ALL SELECT v, n + 1 FROM s WHERE n < 1) SELECT (SELECT sum(v) FROM s) + 2 * (SELECT sum(q) "
+         "FROM r)"),
+        ("SELECT count(*) > 0, <reads_b> FROM (SELECT k, <sibling> b FROM t GROUP BY k HAVING sum(amount) = "
+         "(SELECT max(s) FROM (SELECT sum(amount) s FROM t GROUP BY k)))")}},
       {"relation", {"<nested>", "<rounded>", "<rounded>", "<tied>"}},
       {"nested",
        {"SELECT min(k) k, sum(a / 7) a, max(b) b FROM (<tied>) GROUP BY ()",
@@ -59,19 +59,18 @@ const std::map<std::string, Strings>& GetPatterns() {
        {"SELECT k, <call> a, <sibling> b FROM <rows> GROUP BY k",
         "SELECT k, <call> a, <sibling> b FROM <rows> GROUP BY site, k",
         "SELECT min(k) k, <call> a, <sibling> b FROM <rows> GROUP BY <groups>",
-        "SELECT g k, sum(s) a, max(n) b FROM (SELECT g, <call> s, <sibling> n FROM <rows> GROUP BY g, "
-        "<groups>) "
-        "GROUP BY g",
+        ("SELECT g k, sum(s) a, max(n) b FROM (SELECT g, <call> s, <sibling> n FROM <rows> GROUP BY g, "
+         "<groups>) GROUP BY g"),
         "SELECT k, sum(amount) OVER (PARTITION BY <groups> <frame>) a, q b FROM <rows>",
         "SELECT k, avg(amount) OVER (PARTITION BY site <frame>) a, q b FROM <rows>"}},
       {"tied",
        {"SELECT DISTINCT ON (<groups>) k, p a, q b FROM <rows> ORDER BY tie",
-        "SELECT k, p a, q b FROM <rows> QUALIFY row_number() OVER (PARTITION BY <groups> ORDER BY tie DESC) "
-        "<= 2",
+        ("SELECT k, p a, q b FROM <rows> QUALIFY row_number() OVER (PARTITION BY <groups> ORDER BY tie DESC) "
+         "<= 2"),
         "SELECT k, q b, p a FROM <rows> ORDER BY tie LIMIT 3", "SELECT k, p a, q b FROM <rows> LIMIT 4",
         "SELECT k, x a, 100 - x b FROM (SELECT k, <choice> x FROM <rows> GROUP BY k, <groups>)",
-        "SELECT k, first_value(p) OVER w a, first_value(q) OVER w b FROM <rows> WINDOW w AS (PARTITION BY "
-        "<groups> ORDER BY tie)"}},
+        ("SELECT k, first_value(p) OVER w a, first_value(q) OVER w b FROM <rows> WINDOW w AS (PARTITION BY "
+         "<groups> ORDER BY tie)")}},
       {"choice", {"arg_max(p, tie)", "arg_min(p, tie)", "any_value(p)", "first(p)", "mode(p)"}},
       {"reads_b", {"max(b) >= min(b)"}},
       {"bucket", {"a", "a > 0", "round(a, 1)::DECIMAL(18,1)", "floor(a * 10)::BIGINT"}},
@@ -83,42 +82,41 @@ const std::map<std::string, Strings>& GetPatterns() {
         "SELECT count(n), <reads_b> FROM (SELECT b, (SELECT count(*) FROM u WHERE u.g < a) n FROM r)",
         "SELECT count(*), <reads_b> FROM r WHERE a IN (SELECT a FROM r)",
         "SELECT count(*), <reads_b> FROM r x WHERE EXISTS (FROM r y WHERE y.k = x.k AND y.a = x.a)",
-        "SELECT count(*) FILTER (x.a IS NULL OR y.a IS NULL) FROM (SELECT DISTINCT a FROM r) x FULL JOIN "
-        "(SELECT a, max(b) m FROM r GROUP BY a) y ON x.a = y.a AND m > 0",
+        ("SELECT count(*) FILTER (x.a IS NULL OR y.a IS NULL) FROM (SELECT DISTINCT a FROM r) x FULL JOIN "
+         "(SELECT a, max(b) m FROM r GROUP BY a) y ON x.a = y.a AND m > 0"),
         "SELECT count(*), <reads_b> FROM r x WHERE EXISTS (FROM r y WHERE y.a = x.a OR y.k = x.b + 1000)",
         "SELECT count(*), <reads_b> FROM r x WHERE a <= (SELECT max(a) FROM r y WHERE y.k = x.k)",
-        "SELECT count(DISTINCT m) FILTER (s > 0) FROM (SELECT grouping(k, b) s, max(a) m, median(b) FROM r "
-        "GROUP BY GROUPING SETS ((), (k, b), ()))",
+        ("SELECT count(DISTINCT m) FILTER (s > 0) FROM (SELECT grouping(k, b) s, max(a) m, median(b) FROM r "
+         "GROUP BY GROUPING SETS ((), (k, b), ()))"),
         "SELECT count(*) FROM (SELECT a FROM r EXCEPT SELECT a FROM r WHERE b > 0)",
-        "SELECT max(m) FILTER (s = 1) = max(m) FILTER (s = 2), min(n) > 0 FROM (SELECT grouping(k, b) s, "
-        "max(a) "
-        "m, count(DISTINCT a) n FROM r GROUP BY GROUPING SETS ((k), (b)))",
+        ("SELECT max(m) FILTER (s = 1) = max(m) FILTER (s = 2), min(n) > 0 FROM (SELECT grouping(k, b) s, "
+         "max(a) m, count(DISTINCT a) n FROM r GROUP BY GROUPING SETS ((k), (b)))"),
         "SELECT sum(n), min(m) > 0 FROM (SELECT count(*) n, min(b) m FROM r GROUP BY <bucket>)",
-        "SELECT sum(n) FROM (SELECT count(*) n FROM r WHERE a > 0.6 AND b > 0 UNION ALL SELECT count(*) FROM "
-        "r "
-        "WHERE a <= 0.6)",
-        "SELECT count(*) FILTER (m IS NULL OR m <= 0) FROM (SELECT min(b) m FROM r WHERE <test> GROUP BY k)",
-        "SELECT count(*) FILTER (x > y) FROM (SELECT min(floor(a * 10)) x, min(a * 10) y FROM r GROUP BY k)",
-        "SELECT count(*) FILTER (n < 1) FROM (SELECT count(DISTINCT b) n, count(*) m FROM r GROUP BY a) "
-        "WHERE m > "
-        "0"}},
+        ("SELECT sum(n) FROM (SELECT count(*) n FROM r WHERE a > 0.6 AND b > 0 UNION ALL SELECT count(*) "
+         "FROM r WHERE a <= 0.6)"),
+        ("SELECT count(*) FILTER (m IS NULL OR m <= 0) FROM (SELECT min(b) m FROM r WHERE <test> GROUP BY "
+         "k)"),
+        ("SELECT count(*) FILTER (x > y) FROM (SELECT min(floor(a * 10)) x, min(a * 10) y FROM r GROUP BY "
+         "k)"),
+        ("SELECT count(*) FILTER (n < 1) FROM (SELECT count(DISTINCT b) n, count(*) m FROM r GROUP BY a) "
+         "WHERE m > 0")}},
       {"sum_check",
        {"SELECT (SELECT sum(a) FROM r) + (SELECT sum(b) FROM r)",
         "SELECT sum(v) FROM (SELECT a v FROM r UNION ALL SELECT b FROM r)",
         "SELECT (SELECT max(a) FROM r) + (SELECT min(b) FROM r)",
-        "SELECT sum(coalesce(a, b) * n) FROM (SELECT a, b, count(*) n FROM r GROUP BY GROUPING SETS ((a), "
-        "(b)))",
+        ("SELECT sum(coalesce(a, b) * n) FROM (SELECT a, b, count(*) n FROM r GROUP BY GROUPING SETS ((a), "
+         "(b)))"),
         "SELECT count(*) FROM r x WHERE 100 - a IN (SELECT b FROM r y WHERE y.k = x.k)"}},
       {"computed_key", {"k", "k * 2 + 1", "k * 2 + 1"}},
       {"selection", {"sum(amount) <> 0", "sum(amount) > 0", "arg_max(p, tie) > 50", "sum(p) > 100"}},
       {"indexed",
-       {"SELECT count(*) FILTER (x <> y) FROM (SELECT min(v) x, max(v) y FROM (SELECT <computed_key> c, "
-        "max(k) v "
-        "FROM t GROUP BY site, c HAVING <selection>) GROUP BY c)",
-        "SELECT count(*) FILTER (v <> w) FROM (SELECT k * 2 + 1 c, max(k) v FROM t GROUP BY site, c HAVING "
-        "<selection>) JOIN (SELECT k * 2 + 1 c, max(k) w FROM u GROUP BY c) USING (c)"}},
+       {("SELECT count(*) FILTER (x <> y) FROM (SELECT min(v) x, max(v) y FROM (SELECT <computed_key> c, "
+         "max(k) v FROM t GROUP BY site, c HAVING <selection>) GROUP BY c)"),
+        ("SELECT count(*) FILTER (v <> w) FROM (SELECT k * 2 + 1 c, max(k) v FROM t GROUP BY site, c HAVING "
+         "<selection>) JOIN (SELECT k * 2 + 1 c, max(k) w FROM u GROUP BY c) USING (c)")}},
       {"scan",
-       {"SELECT max(v) > 0 FROM (SELECT sum(amount) v FROM t WHERE amount > 0 GROUP BY site, <computed_key>)",
+       {("SELECT max(v) > 0 FROM (SELECT sum(amount) v FROM t WHERE amount > 0 GROUP BY site, "
+         "<computed_key>)"),
         "SELECT sum(v) FROM (SELECT <total>(p) v FROM t WHERE <guard> GROUP BY site, <computed_key>)"}},
       {"guard", {"status = 'valid'", "status NOT IN ('unknown', 'void')", "status LIKE 'va%'", "big < 1000"}},
       {"failing", {"big * 100", "big::SMALLINT", "big + 2000000000", "(big * 100)::BIGINT"}},
@@ -132,8 +130,8 @@ const std::map<std::string, Strings>& GetPatterns() {
         "SELECT <total>(v) FROM (SELECT <failing> v FROM (SELECT t.big FROM t JOIN u USING (k)))",
         "SELECT <total>(<failing>) FROM t WHERE k IN (SELECT id FROM lookup)",
         "SELECT max(<failing>) FROM t WHERE big > 50000000",
-        "SELECT count(*) FROM u x WHERE EXISTS (SELECT 1 FROM t WHERE t.k = x.k GROUP BY t.k HAVING "
-        "ln(1000 - max(big)) > 2)"}},
+        ("SELECT count(*) FROM u x WHERE EXISTS (SELECT 1 FROM t WHERE t.k = x.k GROUP BY t.k HAVING ln(1000 "
+         "- max(big)) > 2)")}},
       {"string",
        {"replace(note, 'a', 'bb')", "regexp_replace(note, 'b', '')", "repeat(note, 2)", "strip_accents(note)",
         "translate(note, 'a', 'c')", "note || status"}},
