@@ -338,7 +338,6 @@ void RerunQueries(const CoordinatorContext& context, const LoggedBatch& original
   CheckPolicyIsCurrent(context);
   std::vector<QueryText> texts;
   texts.reserve(queries.size());
-  texts.reserve(queries.size());
   for (const size_t query : queries) texts.push_back({.sql = original.record->queries.at(query).sql});
   CheckCarryOvers(context, original.record->absent_owners, texts);
   BatchRecord rerun = MakeRerunRecord(context, original, queries);
