@@ -50,7 +50,7 @@ struct ParameterUse {
 };
 
 std::optional<SqlType> InferTypeOfUse(PublicDatabase& database, const ParameterUse& use) {
-  const std::optional<SqlType> type = FindParameterType(use.BindWith(database, "$1"));
+  std::optional<SqlType> type = FindParameterType(use.BindWith(database, "$1"));
   if (type && type->kind != TypeKind::kOther) return type;
   // DuckDB leaves the operand of an overloaded function open. The first type with which it binds applies.
   const auto is_bound = [&](std::string_view literal) {
