@@ -27,6 +27,10 @@ EMPTY_QUERIES = {
 OTHER_QUERIES = {
     "nested": "SELECT n, avg(total)::INTEGER FROM (SELECT count(*) AS n, sum(amount) AS total FROM sales "
     "GROUP BY customer) GROUP BY n ORDER BY n",
+    "derived": "SELECT sum(x) FROM (SELECT if(customer <> 'C1', amount, 0) AS x FROM sales)",
+    "tagged": "SELECT kind, count(*) FROM (SELECT 'EU' AS kind FROM sales "
+    "WHERE customer <> 'C1' AND region = 'EU' "
+    "UNION ALL SELECT 'US' FROM sales WHERE region = 'US') GROUP BY 1 ORDER BY 1",
     "ranked": "SELECT region, rank() OVER (ORDER BY sum(amount)) FROM sales GROUP BY 1 ORDER BY 2",
 }
 REFUSED_QUERIES = {

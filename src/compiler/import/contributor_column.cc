@@ -10,7 +10,8 @@
 namespace tercet {
 namespace {
 
-ContributorPlan ExtendScan(const PlanPtr& plan, size_t column_index, const PlanColumn& added) {
+ContributorPlan ExtendScan(const PlanPtr& plan, const TableDefinition& table, size_t column_index,
+                           const PlanColumn& added) {
   PlanNode node = *plan;
   std::vector<size_t>& indexes = std::get<Scan>(node.op).column_indexes;
   const size_t position = std::ranges::find(indexes, column_index) - indexes.begin();
@@ -18,7 +19,28 @@ ContributorPlan ExtendScan(const PlanPtr& plan, size_t column_index, const PlanC
     indexes.push_back(column_index);
     node.columns.push_back(added);
   }
-  return {MakeNode(node.op, {}, node.columns), node.columns[position], {node.columns[position].id}};
+  ContributorPlan result{
+      MakeNode(node.op, {}, node.columns), node.columns[position], {node.columns[position].id}};
+  result.identifiers = result.aliases;
+  for (size_t index = 0; index < indexes.size(); ++index) {
+    for (const std::vector<size_t>& key : table.unique_keys) {
+      if (std::ranges::count(key, indexes[index]) > 0) result.identifiers.insert(node.columns[index].id);
+    }
+  }
+  return result;
+}
+
+// Records in `result`, whose aliases are complete, what its `column` depends on. `definition` is the column's
+// value over `input`.
+void TrackDependencies(const ContributorPlan& input, ColumnId column, const ExpressionPtr& definition,
+                       ContributorPlan& result) {
+  const ColumnSet columns = GetColumns(definition);
+  if (Intersects(columns, input.identifiers) || Intersects(columns, input.aliases))
+    result.identifiers.insert(column);
+  if (!result.aliases.contains(column) &&
+      (Intersects(columns, input.aliases) || Intersects(columns, input.derived_columns)))
+    result.derived_columns.insert(column);
+  if (ExpressionPtr constant = input.FindConstant(definition)) result.constants[column] = std::move(constant);
 }
 
 // A Project or an Aggregate.
@@ -31,6 +53,15 @@ ContributorPlan ExtendDefinitions(const PlanPtr& plan, const ContributorPlan& in
     if (!IsColumn(expression) || !input.aliases.contains(expression->column)) continue;
     result.aliases.insert(column);
     if (expression->column == input.column.id) result.column.id = column;
+  }
+  result.is_selected_by_identifier = input.is_selected_by_identifier;
+  for (const auto& [column, expression] : GetDefinitions(plan))
+    TrackDependencies(input, column, expression, result);
+  for (const auto& [call, column] : ListCalls(plan)) {
+    if (IsCount(call)) continue;
+    for (const ExpressionPtr& argument : call.arguments)
+      TrackDependencies(input, column.id, argument, result);
+    result.constants.erase(column.id);
   }
   auto* aggregate = std::get_if<Aggregate>(&node.op);
   if (aggregate != nullptr && result.aliases.empty())
@@ -77,8 +108,13 @@ ContributorPlan ExtendUnion(const PlanPtr& plan, size_t input_index, const Contr
                                         {{columns.back().id, value}});
   }
   node.columns.push_back(added);
-  return {MakeNode(node.op, node.inputs, node.columns), added, aliases, /*has_union=*/true,
-          has_unmatched_rows};
+  ContributorPlan result{MakeNode(node.op, node.inputs, node.columns), added, aliases, /*has_union=*/true,
+                         has_unmatched_rows};
+  result.is_selected_by_identifier = input.is_selected_by_identifier;
+  for (size_t column = 0; column < plan->columns.size(); ++column)
+    TrackDependencies(input, plan->columns[column].id, MakeColumn(plan->inputs[input_index]->columns[column]),
+                      result);
+  return result;
 }
 
 void ExtendJoin(const PlanPtr& plan, const Join& join, size_t input_index, ContributorPlan& rows) {
@@ -100,6 +136,18 @@ void ExtendJoin(const PlanPtr& plan, const Join& join, size_t input_index, Contr
 
 }  // namespace
 
+ExpressionPtr ContributorPlan::FindConstant(const ExpressionPtr& expression) const {
+  if (IsColumn(expression))
+    return constants.contains(expression->column) ? constants.at(expression->column) : nullptr;
+  std::vector<ExpressionPtr> arguments;
+  for (const ExpressionPtr& argument : expression->arguments) {
+    arguments.push_back(FindConstant(argument));
+    if (!arguments.back()) return nullptr;
+  }
+  const ExpressionPtr constant = ReplaceArguments(expression, std::move(arguments));
+  return CanRelocate(constant) ? constant : nullptr;
+}
+
 bool ContributorPlan::CanGroupsShowAbsence(const std::vector<ExpressionPtr>& groups) const {
   const auto reads_alias = [&](const ExpressionPtr& group) { return Intersects(GetColumns(group), aliases); };
   return has_unmatched_rows || (has_union && std::ranges::any_of(groups, reads_alias));
@@ -109,7 +157,7 @@ ContributorPlan AddContributorColumn(const PlanPtr& tree, const PlanPtr& scan, s
                                      const Federation& federation, ColumnId& next_id) {
   const TableDefinition& table = federation.tables.at(std::get<Scan>(scan->op).table);
   const PlanColumn added{next_id++, table.columns[column_index].type};
-  if (tree == scan) return ExtendScan(tree, column_index, added);
+  if (tree == scan) return ExtendScan(tree, table, column_index, added);
   std::vector<PlanPtr> inputs = tree->inputs;
   const auto contains_scan = [&](const PlanPtr& input) {
     return std::ranges::count(ListNodes(input), scan) > 0;
@@ -123,6 +171,8 @@ ContributorPlan AddContributorColumn(const PlanPtr& tree, const PlanPtr& scan, s
   if (tree->GetIf<Window>() != nullptr || (sort != nullptr && (sort->limit || sort->offset > 0)))
     throw UserError("a window or a LIMIT below the last aggregate; apply it to the aggregate's rows");
   if (const auto* join = tree->GetIf<Join>()) ExtendJoin(tree, *join, index, result);
+  if (sort == nullptr)
+    result.is_selected_by_identifier |= Intersects(GetReferencedColumns(tree->op), result.identifiers);
   inputs[index] = result.plan;
   result.plan = ReplaceInputs(tree, std::move(inputs));
   return result;

@@ -3,6 +3,7 @@
 
 #include "catalog/federation.h"
 #include "plan/plan.h"
+#include "plan/plan_rewriting.h"
 
 namespace tercet {
 
@@ -13,6 +14,13 @@ struct ContributorPlan {
   bool has_union = false;
   // Whether a row without a contributor can stand for the absence of the scan's rows, as under NOT EXISTS.
   bool has_unmatched_rows = false;
+  ColumnSet derived_columns;               // the other columns that are computed from `column`
+  ColumnSet identifiers;                   // the columns that are computed from `column` or from a unique key
+  bool is_selected_by_identifier = false;  // in a filter or a join condition
+  Substitution constants;                  // the columns that are constant in the scan's rows
+
+  // The value of `expression` in all rows of the scan, or null if it can vary.
+  ExpressionPtr FindConstant(const ExpressionPtr& expression) const;
 
   // Whether the rows without a contributor can do so once they are grouped by `groups`.
   bool CanGroupsShowAbsence(const std::vector<ExpressionPtr>& groups) const;

@@ -10,6 +10,7 @@
 #include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
+#include "plan/substitution_size.h"
 
 namespace tercet {
 namespace {
@@ -37,6 +38,59 @@ ExpressionPtr MakeContributionCondition(const AggregateCall& call) {
     if (!IsConstant(argument)) conjuncts.push_back(MakePredicate(Function::kIsNotNull, {argument}));
   }
   return MakeConjunction(conjuncts);
+}
+
+// Appends the outermost predicates in `value` that read an identifier. Returns false if `value` depends on
+// the rule's column outside of a predicate.
+bool CollectContributorPredicates(const ExpressionPtr& value, const ContributorPlan& rows,
+                                  std::vector<ExpressionPtr>& predicates) {
+  if (value->type.kind == TypeKind::kBoolean) {
+    const ColumnSet columns = GetColumns(value);
+    if (Intersects(columns, rows.identifiers) || Intersects(columns, rows.aliases))
+      FindOrAppend(predicates, value);
+    return true;
+  }
+  if (IsColumn(value))
+    return !rows.aliases.contains(value->column) && !rows.derived_columns.contains(value->column);
+  return std::ranges::all_of(value->arguments, [&](const ExpressionPtr& argument) {
+    return CollectContributorPredicates(argument, rows, predicates);
+  });
+}
+
+// The Aggregate `plan` with its input, a Project, merged into it, if that defines an argument among the
+// derived columns of `rows`. Otherwise null.
+PlanPtr InlineDerivedArguments(const PlanPtr& plan, const ContributorPlan& rows) {
+  const PlanPtr& input = plan->inputs[0];
+  const auto is_derived = [&](const ExpressionPtr& argument) {
+    return Intersects(GetColumns(argument), rows.derived_columns);
+  };
+  const auto has_derived_argument = [&](const AggregateCall& call) {
+    return std::ranges::any_of(call.arguments, is_derived);
+  };
+  if (input->GetIf<Project>() == nullptr ||
+      std::ranges::none_of(std::get<Aggregate>(plan->op).calls, has_derived_argument))
+    return nullptr;
+  const Substitution definitions = GetDefinitions(input);
+  if (!CanSubstitute(GetExpressions(plan->op), definitions)) return nullptr;
+  const Operator op =
+      MapExpressions(plan->op, [&](const ExpressionPtr& old) { return Substitute(old, definitions); });
+  return MakeNode(op, input->inputs, plan->columns);
+}
+
+// The condition under which a group without contributors is released. If `rows` are selected or grouped by an
+// identifier, its presence would show one contributor's absence, unless a constant key excludes all of them.
+// `keys` are the outputs of `groups`.
+ExpressionPtr MakeEmptyGroupCondition(const ContributorPlan& rows, const std::vector<ExpressionPtr>& groups,
+                                      const std::vector<ExpressionPtr>& keys) {
+  bool reads_identifier = rows.is_selected_by_identifier;
+  std::vector<ExpressionPtr> equalities;
+  for (size_t index = 0; index < groups.size(); ++index) {
+    reads_identifier |= Intersects(GetColumns(groups[index]), rows.identifiers);
+    if (const ExpressionPtr constant = rows.FindConstant(groups[index]))
+      equalities.push_back(MakePredicate(Function::kIsNotDistinctFrom, {keys[index], constant}));
+  }
+  if (!reads_identifier) return MakeBoolean(true);
+  return SimplifyOperation(MakePredicate(Function::kNot, {MakeConjunction(std::move(equalities))}));
 }
 
 class AggregateBuilder {
@@ -143,6 +197,8 @@ class RuleRewriter {
         } catch (const UserError& error) {
           RefuseUnderRule(table, rule, error.what());
         }
+        if (const PlanPtr inlined = InlineDerivedArguments(plan, uses.back().rows))
+          return RewriteNode(inlined);
       }
     }
     for (const auto& [call, column] : ListCalls(plan)) {
@@ -188,6 +244,13 @@ class RuleRewriter {
 
     const bool passes_empty_groups = use.rows.has_union && !shows_absence && !aggregate.groups.empty();
     std::vector<ExpressionPtr> tests = {test_count(MakeBoolean(true), !passes_empty_groups)};
+    if (passes_empty_groups) {
+      const ExpressionPtr is_released = MakeEmptyGroupCondition(
+          use.rows, aggregate.groups, totals.ListFirstOutputs(aggregate.groups.size()));
+      if (!IsConstant(is_released, 1))
+        tests.push_back(MakePredicate(
+            Function::kOr, {is_released, test_count(MakeBoolean(true), /*requires_contributors=*/true)}));
+    }
     std::vector<ExpressionPtr> conditions = {MakeBoolean(true)};
     for (const AggregateCall& call : aggregate.calls) {
       if (call.function == Function::kList || call.function == Function::kStringAgg)
@@ -195,6 +258,16 @@ class RuleRewriter {
       if (rule.min_count > 1 || shows_absence) FindOrAppend(conditions, MakeContributionCondition(call));
       if (rule.max_percent < 100 && !IsCount(call))
         tests.push_back(TestDominance(call, use, has_contributor, contributors, totals));
+      for (const ExpressionPtr& branch : ListContributorBranches(call, use)) {
+        const ExpressionPtr row_count =
+            contributors.AddCall({.function = Function::kCountStar, .filter = branch}, kBigintType);
+        const ExpressionPtr count = count_contributors(
+            MakeConjunction({CompareCount(Function::kGreater, row_count, 0), has_contributor}));
+        // A single contributor of a branch also has all of its sum.
+        const uint64_t min_count = std::max<uint64_t>(rule.min_count, rule.max_percent < 100 ? 2 : 1);
+        tests.push_back(MakePredicate(Function::kOr, {CompareCount(Function::kGreaterEqual, count, min_count),
+                                                      CompareCount(Function::kEqual, count, 0)}));
+      }
     }
     for (const ExpressionPtr& condition : std::span(conditions).subspan(1)) {
       const ExpressionPtr row_count =
@@ -208,6 +281,28 @@ class RuleRewriter {
     const PlanPtr rows =
         filters_rows ? MakeFilter(input, SimplifyOperation(MakePredicate(Function::kOr, conditions))) : input;
     return MakeFilter(totals.BuildNode(contributors.BuildNode(rows)), MakeConjunction(std::move(tests)));
+  }
+
+  // The contributing rows of `call` on each side of each predicate on the contributor in its arguments. They
+  // are counted separately, because the rows on the other side may add a known constant.
+  static std::vector<ExpressionPtr> ListContributorBranches(const AggregateCall& call, const RuleUse& use) {
+    if (IsCount(call)) return {};
+    std::vector<ExpressionPtr> predicates;
+    for (const ExpressionPtr& argument : call.arguments) {
+      if (IsColumn(argument) && use.rows.aliases.contains(argument->column)) continue;
+      if (!CollectContributorPredicates(argument, use.rows, predicates))
+        RefuseUnderRule(*use.table, use.rule,
+                        fmt::format("an argument of {} that is computed from that column; test the column in "
+                                    "a FILTER or a CASE of the last aggregate",
+                                    GetFunctionName(call.function)));
+    }
+    std::vector<ExpressionPtr> branches;
+    for (const ExpressionPtr& predicate : predicates) {
+      const ExpressionPtr is_true = MakePredicate(Function::kCoalesce, {predicate, MakeBoolean(false)});
+      for (const ExpressionPtr& side : {is_true, MakePredicate(Function::kNot, {is_true})})
+        branches.push_back(MakeConjunction({MakeContributionCondition(call), side}));
+    }
+    return branches;
   }
 
   // Whether no contributor's sum exceeds `max_percent` of all contributors', by magnitude.

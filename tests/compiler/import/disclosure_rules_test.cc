@@ -58,6 +58,59 @@ TEST(DisclosureRulesTest, KeepsGroupsWithEnoughContributors) {
       2);
 }
 
+TEST(DisclosureRulesTest, AUnionDoesNotShowAbsenceThroughACopyOfTheColumn) {
+  for (const std::string rows :
+       {"SELECT bank_id + 0 AS k FROM loans WHERE bank_id > 1",
+        "SELECT range AS k FROM loans JOIN range(99) ON bank_id + 0 = range WHERE range > 1",
+        "SELECT range AS k FROM loans, range(2, 99) WHERE bank_id - range = 0"}) {
+    EXPECT_THAT(QueryUnderRule("SELECT k, count(*) FROM (" + rows +
+                               " UNION ALL SELECT bank_id FROM trades) GROUP BY k"),
+                IsEmpty())
+        << rows;
+  }
+}
+
+TEST(DisclosureRulesTest, AUnionKeepsGroupsThatAConstantKeySeparatesFromTheTable) {
+  EXPECT_THAT(
+      QueryUnderRule(
+          "SELECT kind, count(*) FROM (SELECT 'loan' AS kind FROM loans JOIN range(99) ON bank_id = range "
+          "UNION ALL SELECT 'trade' FROM trades) GROUP BY kind"),
+      testing::SizeIs(2));
+}
+
+TEST(DisclosureRulesTest, AConstantForOtherContributorsDoesNotHideASingleOne) {
+  for (const std::string value : {"CASE WHEN bank_id = range THEN outstanding_amount ELSE 1000000 END",
+                                  "CASE WHEN bank_id <> range THEN 1000000 ELSE outstanding_amount END",
+                                  "1000000 + (bank_id = range)::INTEGER * outstanding_amount"}) {
+    EXPECT_THAT(QueryUnderRule("SELECT range, sum(" + value + ") FROM loans, range(1, 4) GROUP BY range"),
+                IsEmpty())
+        << value;
+  }
+  EXPECT_THAT(QueryUnderRule("SELECT sum(CASE WHEN bank_id <= 3 THEN outstanding_amount ELSE 0 END), "
+                             "count(DISTINCT bank_id), sum(least(outstanding_amount, 1)) FROM loans"),
+              testing::SizeIs(1));
+}
+
+TEST(DisclosureRulesTest, CountsTheBranchesOfACaseInASubquery) {
+  EXPECT_THAT(
+      QueryUnderRule("SELECT sum(x) FROM (SELECT if(bank_id = 1, outstanding_amount, 1) AS x FROM loans)"),
+      IsEmpty());
+  EXPECT_THAT(QueryUnderRule("SELECT k, sum(x) FROM (SELECT loan_id % 1 AS k, if(bank_id <= 3, "
+                             "outstanding_amount, 0) AS x FROM loans) GROUP BY k"),
+              testing::SizeIs(1));
+}
+
+TEST(DisclosureRulesTest, RefusesAnArgumentThatIsComputedFromTheColumn) {
+  for (const std::string sql :
+       {"SELECT sum(1000000 + outstanding_amount * (1 - sign(bank_id - 1))) FROM loans",
+        "SELECT sum(x) FROM (SELECT if(bank_id = 1, outstanding_amount, 1) AS x FROM loans) "
+        "WHERE x > 0"}) {
+    EXPECT_THAT([&] { QueryUnderRule(sql); },
+                testing::ThrowsMessage<UserError>(HasSubstr("computed from that column")))
+        << sql;
+  }
+}
+
 TEST(DisclosureRulesTest, ARemovedCorrelatedCountIsNull) {
   EXPECT_THAT(QueryUnderRule("SELECT (SELECT count(*) FROM loans WHERE bank_id = range) FROM range(1, 4)"),
               testing::AllOf(testing::SizeIs(3), Each(SqlRow{SqlValue()})));
