@@ -193,7 +193,8 @@ void CopyPolicy(Federation policy, const fs::path& directory) {
       // In the existing order, so that equal lists compare equal.
       organization.retired_ca_certificates =
           MergeOrganizations(known->second, organization).retired_ca_certificates;
-      organization = MergeOrganizations(organization, known->second);
+      organization = fs::exists(marker) ? MergeOrganizations(known->second, organization)
+                                        : MergeOrganizations(organization, known->second);
       needs_write |= organization != known->second;
       // A copy of the member file's values would take precedence over its next version.
       if (organization.coordinator_address == member.coordinator_address)

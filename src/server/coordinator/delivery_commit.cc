@@ -66,6 +66,28 @@ DeliveryHistory DeliveryCommitter::LoadHistory(const LoggedSnapshot& latest, con
   return list.history;
 }
 
+// Such a correction was accepted while another snapshot was the latest, which has been dropped since.
+void DeliveryCommitter::CheckCorrections(const LoggedSnapshot& base) const {
+  const std::set<std::string> dates = context_.log.ReadState([&](const LogState& state) {
+    std::set<std::string> later_dates;
+    for (const LoggedSnapshot& snapshot : std::views::values(state.GetSnapshots())) {
+      if (snapshot.log_index > base.log_index && !snapshot.is_dropped && snapshot.owner == base.owner &&
+          snapshot.record->table == base.record->table && !snapshot.record->business_date.empty())
+        later_dates.insert(snapshot.record->business_date);
+    }
+    return later_dates;
+  });
+  const std::string base_date = GetSortDate(context_, base);
+  for (const std::string& date : dates) {
+    if (date >= base_date || !KeepsDate(LoadHistory(base, date), date)) continue;
+    throw UserError(
+        fmt::format("the delivery of {0} for {1} keeps rows that a later one for {2} has corrected; first "
+                    "add the corrected "
+                    "rows with --replace COLUMN={2} --as-of {1}",
+                    base.record->table, base_date, date));
+  }
+}
+
 void DeliveryCommitter::CheckPosition() const {
   for (const SnapshotImport& entry : request_.imports) {
     context_.log.ReadState([&](const LogState& state) {
@@ -86,9 +108,11 @@ void DeliveryCommitter::CheckPosition() const {
     }
     const std::optional<LoggedSnapshot> latest =
         FindLatestSnapshot(context_, entry.table, context_.organization);
-    if (!latest || latest->record->IsPublic() || entry.business_date.empty() ||
+    if (!latest || latest->record->IsPublic() ||
         replicas_.GetHealth().lost_snapshot_ids.contains(latest->record->snapshot_id))
       continue;
+    if (entry.is_append) CheckCorrections(*latest);
+    if (entry.business_date.empty()) continue;
     if (const std::string latest_date = GetSortDate(context_, *latest); entry.business_date < latest_date)
       CheckEarlierDate(entry, latest_date, LoadHistory(*latest, entry.business_date));
   }

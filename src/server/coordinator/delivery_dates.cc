@@ -48,12 +48,15 @@ std::optional<LoggedSnapshot> FindDomainSnapshot(const CoordinatorContext& conte
   return FindPrecedingSnapshot(context, table.name, table.publisher, business_date);
 }
 
+bool KeepsDate(const DeliveryHistory& history, const std::string& date) {
+  return history.keeps_rows && date >= history.full_load_date;
+}
+
 void CheckEarlierDate(const SnapshotImport& request, const std::string& latest_date,
                       const DeliveryHistory& latest_history) {
   const std::string& date = request.business_date;
   if (date.empty() || date >= latest_date) return;
-  const bool is_kept = latest_history.keeps_rows && date >= latest_history.full_load_date;
-  if (is_kept) {
+  if (KeepsDate(latest_history, date)) {
     throw UserError(fmt::format(
         "the delivery of {0} for {1} keeps the rows of earlier dates, so it and all later ones would lack "
         "this "

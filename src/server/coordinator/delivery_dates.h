@@ -23,6 +23,9 @@ std::optional<LoggedSnapshot> FindDomainSnapshot(const CoordinatorContext& conte
                                                  const TableDefinition& table,
                                                  const std::string& business_date);
 
+// Whether a snapshot with `history` has kept the rows of the delivery for the earlier `date`.
+bool KeepsDate(const DeliveryHistory& history, const std::string& date);
+
 // `latest_date` is the sort date of the table's latest snapshot, and `latest_history` its history. Throws
 // UserError if `request` is for an earlier date and keeps rows, or replaces rows that the latest snapshot has
 // kept.
