@@ -19,3 +19,5 @@
 | The same with delta encodings | 2.0, 2.0, 2.4 | 2.3, 2.2, 2.5 |
 
 The first version took 12 s for the first file, a third of it in the string indexes of columns with many distinct values, which are now skipped.
+
+On an idle machine, in three alternating runs each, `snapshot add` of one CSV file with 20 million rows took 53 to 56 s at `c6e175e`, and 68 to 72 s with all fixes of input files.

@@ -62,7 +62,8 @@ void ChildProcess::Start(const std::vector<std::string>& command, const std::fun
   for (size_t index = 0; index < command.size(); ++index)
     arguments[index] = const_cast<char*>(command[index].c_str());
   const pid_t parent_id = getpid();
-  const pid_t process_id = fork();
+  // fork without its handlers. That of DuckDB's allocator crashes if it cannot allocate.
+  const auto process_id = static_cast<pid_t>(syscall(SYS_clone, SIGCHLD, nullptr, nullptr, nullptr, 0));
   if (process_id == 0) ExecuteInChild(arguments.data(), redirect, parent_id);
   if (process_id < 0) throw std::system_error(errno, std::generic_category(), "cannot start " + command[0]);
   process_id_ = process_id;

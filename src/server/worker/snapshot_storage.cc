@@ -212,7 +212,7 @@ void SnapshotStorage::ScrubSegments(std::chrono::milliseconds interval, const st
     try {
       const std::vector<std::string> segment_ids = segments_.ListSegments();
       if (!segment_ids.empty()) ScrubSegment(segment_ids[turn % segment_ids.size()]);
-    } catch (const EnvironmentError& error) {
+    } catch (const std::exception& error) {
       spdlog::warn("event=scrub_failed cause={:?}", error.what());
     }
   }
