@@ -31,6 +31,11 @@ using nlohmann::json;
 constexpr int kEnvironmentFailureStatus = 127;  // also the status of a failed exec and of the dynamic loader
 constexpr std::chrono::milliseconds kPollInterval{3};
 constexpr size_t kMaxCachedCount = 4096;
+#ifdef __SANITIZE_ADDRESS__
+constexpr uint64_t kMemoryOverheadFactor = 4;  // red zones, shadow memory and the quarantine of freed blocks
+#else
+constexpr uint64_t kMemoryOverheadFactor = 1;
+#endif
 
 std::atomic<bool>& GetEnabledFlag() {
   static std::atomic<bool> is_enabled = false;
@@ -75,7 +80,8 @@ int WaitWithinLimits(ChildProcess& child, const MemoryFile& input, const Isolati
   while (true) {
     if (const std::optional<int> status = child.PollWaitStatus()) return *status;
     // Until its exec, the child has the memory of its parent.
-    if (input.IsReadByChild() && child.GetPeakResidentBytes() >> 20 > limits.resident_mib) {
+    if (input.IsReadByChild() &&
+        child.GetPeakResidentBytes() >> 20 > limits.resident_mib * kMemoryOverheadFactor) {
       throw IsolatedCallError(fmt::format("needs more than {} MiB of memory", limits.resident_mib),
                               /*is_timeout=*/false);
     }
