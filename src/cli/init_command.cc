@@ -176,6 +176,10 @@ std::optional<Federation> LoadPolicy(const InitOptions& options) {
 void CopyPolicy(Federation policy, const fs::path& directory) {
   const fs::path path = directory / kFederationFileName;
   const fs::path marker = directory / "copied_policies" / policy.policy_hash;
+  std::string addresses;  // the hash omits them
+  for (const auto& [name, organization] : policy.organizations)
+    addresses += organization.coordinator_address + '\n';
+  const bool is_repeated = fs::exists(marker) && ReadFile(marker) == addresses;
   bool needs_write = true;
   if (fs::exists(path)) {
     const Federation existing = LoadFederation(path);
@@ -193,8 +197,8 @@ void CopyPolicy(Federation policy, const fs::path& directory) {
       // In the existing order, so that equal lists compare equal.
       organization.retired_ca_certificates =
           MergeOrganizations(known->second, organization).retired_ca_certificates;
-      organization = fs::exists(marker) ? MergeOrganizations(known->second, organization)
-                                        : MergeOrganizations(organization, known->second);
+      organization = is_repeated ? MergeOrganizations(known->second, organization)
+                                 : MergeOrganizations(organization, known->second);
       needs_write |= organization != known->second;
       // A copy of the member file's values would take precedence over its next version.
       if (organization.coordinator_address == member.coordinator_address)
@@ -203,7 +207,7 @@ void CopyPolicy(Federation policy, const fs::path& directory) {
     }
   }
   if (needs_write) WriteFederationFile(policy, directory);
-  WriteFileAtomically(marker, "");
+  WriteFileAtomically(marker, addresses);
 }
 
 // Validates everything before the first write, so that a refused command changes nothing.

@@ -24,6 +24,8 @@ ContributorPlan ExtendScan(const PlanPtr& plan, const TableDefinition& table, si
   result.identifiers = result.aliases;
   for (size_t index = 0; index < indexes.size(); ++index) {
     for (const std::vector<size_t>& key : table.unique_keys) {
+      // Each contributor of a table of daily rows has the same dates.
+      if (key.size() > 1 && node.columns[index].type.kind == TypeKind::kDate) continue;
       if (std::ranges::count(key, indexes[index]) > 0) result.identifiers.insert(node.columns[index].id);
     }
   }

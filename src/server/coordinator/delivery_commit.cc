@@ -67,7 +67,7 @@ DeliveryHistory DeliveryCommitter::LoadHistory(const LoggedSnapshot& latest, con
 }
 
 // Such a correction was accepted while another snapshot was the latest, which has been dropped since.
-void DeliveryCommitter::CheckCorrections(const LoggedSnapshot& base) const {
+void DeliveryCommitter::CheckCorrections(const SnapshotImport& entry, const LoggedSnapshot& base) const {
   const std::set<std::string> dates = context_.log.ReadState([&](const LogState& state) {
     std::set<std::string> later_dates;
     for (const LoggedSnapshot& snapshot : std::views::values(state.GetSnapshots())) {
@@ -79,7 +79,10 @@ void DeliveryCommitter::CheckCorrections(const LoggedSnapshot& base) const {
   });
   const std::string base_date = GetSortDate(context_, base);
   for (const std::string& date : dates) {
-    if (date >= base_date || !KeepsDate(LoadHistory(base, date), date)) continue;
+    const bool is_replaced =
+        std::ranges::any_of(std::views::values(entry.replaced_dates),
+                            [&](const std::set<int64_t>& days) { return days.contains(ParseIsoDate(date)); });
+    if (is_replaced || date >= base_date || !KeepsDate(LoadHistory(base, date), date)) continue;
     throw UserError(
         fmt::format("the delivery of {0} for {1} keeps rows that a later one for {2} has corrected; first "
                     "add the corrected "
@@ -111,7 +114,7 @@ void DeliveryCommitter::CheckPosition() const {
     if (!latest || latest->record->IsPublic() ||
         replicas_.GetHealth().lost_snapshot_ids.contains(latest->record->snapshot_id))
       continue;
-    if (entry.is_append) CheckCorrections(*latest);
+    if (entry.KeepsRows()) CheckCorrections(entry, *latest);
     if (entry.business_date.empty()) continue;
     if (const std::string latest_date = GetSortDate(context_, *latest); entry.business_date < latest_date)
       CheckEarlierDate(entry, latest_date, LoadHistory(*latest, entry.business_date));

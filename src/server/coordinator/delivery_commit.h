@@ -22,8 +22,9 @@ class DeliveryCommitter {
 
  private:
   bool IsConflict(const SnapshotImport& entry, const LoggedSnapshot& snapshot) const;
-  // Throws UserError if `base` keeps the rows of a date that has been delivered again since.
-  void CheckCorrections(const LoggedSnapshot& base) const;
+  // Throws UserError if `base` keeps the rows of a date that has been delivered again since, and which
+  // `entry` does not replace.
+  void CheckCorrections(const SnapshotImport& entry, const LoggedSnapshot& base) const;
   // Of the table's `latest` snapshot, for the check of a delivery for the earlier `date`.
   DeliveryHistory LoadHistory(const LoggedSnapshot& latest, const std::string& date) const;
 
