@@ -18,6 +18,19 @@ struct Result {
   void* internal_data;
 };
 
+// duckdb_string_t. Only DuckDB reads the bytes after the length.
+struct String {
+  uint32_t length;
+  char prefix[4];
+  char* data;
+};
+
+// Values of duckdb_type.
+inline constexpr int kBooleanTypeId = 1;
+inline constexpr int kVarcharTypeId = 17;
+
+using FunctionCallback = void (*)(Handle call, Handle chunk, Handle output);
+
 extern "C" {
 State CreateConfig(Handle* config) asm("duckdb_create_config");
 State SetConfig(Handle config, const char* name, const char* value) asm("duckdb_set_config");
@@ -58,6 +71,26 @@ Handle ExportSchema(Handle options, Handle* types, const char** names, uint64_t 
 Handle ExportChunk(Handle options, Handle chunk, ArrowArray* array) asm("duckdb_data_chunk_to_arrow");
 const char* GetErrorMessage(Handle error) asm("duckdb_error_data_message");
 void DestroyError(Handle* error) asm("duckdb_destroy_error_data");
+
+Handle CreateType(int type_id) asm("duckdb_create_logical_type");
+Handle CreateFunction() asm("duckdb_create_scalar_function");
+void SetFunctionName(Handle function, const char* name) asm("duckdb_scalar_function_set_name");
+void AddFunctionParameter(Handle function, Handle type) asm("duckdb_scalar_function_add_parameter");
+void SetFunctionResultType(Handle function, Handle type) asm("duckdb_scalar_function_set_return_type");
+void SetFunctionCallback(Handle function,
+                         FunctionCallback callback) asm("duckdb_scalar_function_set_function");
+State RegisterFunction(Handle connection, Handle function) asm("duckdb_register_scalar_function");
+void DestroyFunction(Handle* function) asm("duckdb_destroy_scalar_function");
+void SetFunctionError(Handle call, const char* message) asm("duckdb_scalar_function_set_error");
+
+uint64_t CountChunkRows(Handle chunk) asm("duckdb_data_chunk_get_size");
+Handle GetChunkVector(Handle chunk, uint64_t column) asm("duckdb_data_chunk_get_vector");
+void* GetVectorData(Handle vector) asm("duckdb_vector_get_data");
+uint64_t* GetValidityMask(Handle vector) asm("duckdb_vector_get_validity");
+void CreateValidityMask(Handle vector) asm("duckdb_vector_ensure_validity_writable");
+bool IsRowValid(uint64_t* validity_mask, uint64_t row) asm("duckdb_validity_row_is_valid");
+void SetRowInvalid(uint64_t* validity_mask, uint64_t row) asm("duckdb_validity_set_row_invalid");
+const char* GetStringData(String* string) asm("duckdb_string_t_data");
 }
 
 }  // namespace tercet::duckdb_api
