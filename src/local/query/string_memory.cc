@@ -21,6 +21,14 @@ constexpr double kUnboundedLength = std::numeric_limits<double>::infinity();
 constexpr const char* kWideSpecifier = R"((%[^a-zA-Z%]*|\{[^}]*)[0-9]{5})";
 constexpr const char* kDynamicSpecifier = R"(%[^a-zA-Z%]*\*|\{[^}]*\{)";
 constexpr double kMaxNarrowWidth = 10'000;
+// std::regex recurses once per byte of a match.
+constexpr size_t kMaxInspectedFormatLength = 1024;
+// DuckDB cannot be interrupted within a vector. These limit the product of two operands' lengths, summed over
+// a vector, so that a call returns within minutes.
+constexpr double kMaxSearchedBytePairs = 0x1p40;
+constexpr double kMaxEditDistanceBytePairs = 0x1p36;
+// The bytes per cell of the matrix of damerau_levenshtein.
+constexpr double kMatrixCellBytes = 8;
 
 bool HasVariableLength(const SqlType& type) {
   return type.kind == TypeKind::kVarchar || type.kind == TypeKind::kOther;
@@ -28,6 +36,28 @@ bool HasVariableLength(const SqlType& type) {
 
 bool IsFormatting(const ExpressionPtr& call) {
   return IsCallOf(call, {Function::kFormat, Function::kPrintf});
+}
+
+// Infinite unless the time of `call` can grow with the product of the lengths of its first two operands.
+double GetMaxBytePairs(const ExpressionPtr& call) {
+  using enum Function;
+  if (IsCallOf(call, {kLevenshtein, kDamerauLevenshtein})) return kMaxEditDistanceBytePairs;
+  const bool is_search =
+      IsCallOf(call, {kContains, kInstr, kReplace, kStringSplit, kJaroSimilarity, kJaroWinklerSimilarity}) ||
+      IsCallOf(call, {kLike, kNotLike, kIlike, kNotIlike, kGlob, kLikeEscape, kNotLikeEscape, kIlikeEscape,
+                      kNotIlikeEscape}) ||
+      IsCallOf(call, {kRegexpMatches, kRegexpFullMatch, kRegexpReplace, kRegexpExtract, kRegexpExtractAll,
+                      kStringSplitRegex});
+  return is_search ? kMaxSearchedBytePairs : kUnboundedLength;
+}
+
+// Whether `call` needs a measurement of its byte pairs, if its operands have at most `lengths` bytes.
+bool CanCompareTooManyBytes(const ExpressionPtr& call, const std::vector<double>& lengths) {
+  if (lengths.size() < 2) return false;
+  const double pair_count = lengths[0] * lengths[1];
+  return pair_count * kVectorRows > GetMaxBytePairs(call) ||
+         (IsCallOf(call, {Function::kDamerauLevenshtein}) &&
+          pair_count * kMatrixCellBytes > kMaxUnmeasuredLength * kVectorRows);
 }
 
 // The result of a call has at most (its operands' bytes + 1) * (constant + the operand of `index`) bytes.
@@ -107,17 +137,34 @@ PlanPtr SelectEvaluatedRows(const PlanPtr& node, const ExpressionPtr& call) {
   return MakeJoin(JoinType::kInner, node->inputs[0], node->inputs[1], MakeConjunction(keys.conjuncts));
 }
 
-PlanPtr MakeMeasurementPlan(const PlanPtr& rows, const ExpressionPtr& call) {
-  const ExpressionPtr bytes = MeasureResult(call);
+// One row, with a bound on the sum of `bytes` over any `row_count` of `rows`.
+PlanPtr MakeMeasurementPlan(const PlanPtr& rows, const ExpressionPtr& bytes, double row_count) {
   const ColumnId id = GetUnusedColumnId(rows);
   const std::vector<PlanColumn> totals = {{id, kDoubleType}, {id + 1, kDoubleType}};
   const ExpressionPtr held_bytes =
       Apply(Function::kLeast, MakeColumn(totals[0]),
-            Apply(Function::kMultiply, MakeColumn(totals[1]), MakeReal(kVectorRows)));
+            Apply(Function::kMultiply, MakeColumn(totals[1]), MakeReal(row_count)));
   return MakeNode(
       Project{{Apply(Function::kCoalesce, held_bytes, MakeReal(0))}},
       {MakeNode(Aggregate{.calls = {{Function::kSum, {bytes}}, {Function::kMax, {bytes}}}}, {rows}, totals)},
       {{id + 2, kDoubleType}});
+}
+
+// Infinite bytes if `call` compares too many pairs of bytes, and otherwise those of its matrix.
+std::vector<PlanPtr> MeasureBytePairs(const PlanPtr& rows, const ExpressionPtr& call) {
+  const ExpressionPtr pair_count =
+      Apply(Function::kMultiply, MeasureOperand(call->arguments[0]), MeasureOperand(call->arguments[1]));
+  const PlanPtr total = MakeMeasurementPlan(rows, pair_count, kVectorRows);
+  const ExpressionPtr exceeds_limit =
+      MakePredicate(Function::kGreater, {MakeColumn(total->columns[0]), MakeReal(GetMaxBytePairs(call))});
+  std::vector<PlanPtr> plans = {
+      MakeNode(Project{{MakeCase({exceeds_limit, MakeReal(kUnboundedLength), MakeReal(0)})}}, {total},
+               {{GetUnusedColumnId(total), kDoubleType}})};
+  if (call->function == Function::kDamerauLevenshtein) {
+    plans.push_back(
+        MakeMeasurementPlan(rows, Apply(Function::kMultiply, pair_count, MakeReal(kMatrixCellBytes)), 1));
+  }
+  return plans;
 }
 
 }  // namespace
@@ -128,8 +175,12 @@ std::vector<PlanPtr> StringMeasurements::ListPlans(const PlanPtr& node) {
   std::vector<PlanPtr> plans;
   for (const ExpressionPtr& call : long_calls) {
     // DuckDB refuses TRY around error().
-    if (!ContainsCallOf(call, Function::kError))
-      plans.push_back(MakeMeasurementPlan(SelectEvaluatedRows(node, call), call));
+    if (ContainsCallOf(call, Function::kError)) continue;
+    const PlanPtr rows = SelectEvaluatedRows(node, call);
+    if (HasVariableLength(call->type))
+      plans.push_back(MakeMeasurementPlan(rows, MeasureResult(call), kVectorRows));
+    if (GetMaxBytePairs(call) < kUnboundedLength)
+      std::ranges::copy(MeasureBytePairs(rows, call), std::back_inserter(plans));
   }
   BoundOutputs(node);
   return plans;
@@ -143,6 +194,7 @@ double StringMeasurements::BoundLength(const ExpressionPtr& expression,
     lengths.push_back(BoundLength(operand, long_calls));
     if (HasVariableLength(operand->type)) total_length += lengths.back();
   }
+  if (CanCompareTooManyBytes(expression, lengths)) FindOrAppend(long_calls, expression);
   if (!HasVariableLength(expression->type)) return kMaxScalarLength;
   if (const auto* text = std::get_if<std::string>(&expression->value))
     return static_cast<double>(text->size());
@@ -167,7 +219,8 @@ double StringMeasurements::BoundLength(const ExpressionPtr& expression,
   if (IsFormatting(expression)) {
     static const std::regex kPattern(std::string(kWideSpecifier) + "|" + kDynamicSpecifier);
     const auto* format = std::get_if<std::string>(&expression->arguments[0]->value);
-    const bool is_narrow = format != nullptr && !std::regex_search(*format, kPattern);
+    const bool is_narrow = format != nullptr && format->size() <= kMaxInspectedFormatLength &&
+                           !std::regex_search(*format, kPattern);
     length =
         is_narrow ? length + kMaxNarrowWidth * static_cast<double>(lengths.size() - 1) : kUnboundedLength;
   }

@@ -1,5 +1,6 @@
 // DuckDB evaluates an expression for 2,048 rows at a time, and does not count those strings against its
-// memory limit. A task therefore measures the operands of the functions that can build long strings.
+// memory limit. A task therefore measures the operands of the functions that can build long strings,
+// and of those whose time grows with the product of two lengths.
 #pragma once
 
 #include <map>
@@ -21,7 +22,8 @@ class StringMeasurements {
   std::vector<PlanPtr> ListPlans(const PlanPtr& node);
 
  private:
-  // Appends the calls that can exceed their operands and be long to `long_calls`, inner ones first.
+  // Appends the calls that can exceed their operands and be long, or that compare long operands, to
+  // `long_calls`, inner ones first.
   double BoundLength(const ExpressionPtr& expression, std::vector<ExpressionPtr>& long_calls) const;
   void BoundOutputs(const PlanPtr& node);
 
