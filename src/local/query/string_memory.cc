@@ -157,9 +157,9 @@ std::vector<PlanPtr> MeasureBytePairs(const PlanPtr& rows, const ExpressionPtr& 
   const PlanPtr total = MakeMeasurementPlan(rows, pair_count, kVectorRows);
   const ExpressionPtr exceeds_limit =
       MakePredicate(Function::kGreater, {MakeColumn(total->columns[0]), MakeReal(GetMaxBytePairs(call))});
-  std::vector<PlanPtr> plans = {
-      MakeNode(Project{{MakeCase({exceeds_limit, MakeReal(kUnboundedLength), MakeReal(0)})}}, {total},
-               {{GetUnusedColumnId(total), kDoubleType}})};
+  std::vector<PlanPtr> plans;
+  plans.push_back(MakeNode(Project{{MakeCase({exceeds_limit, MakeReal(kUnboundedLength), MakeReal(0)})}},
+                           {total}, {{GetUnusedColumnId(total), kDoubleType}}));
   if (call->function == Function::kDamerauLevenshtein) {
     plans.push_back(
         MakeMeasurementPlan(rows, Apply(Function::kMultiply, pair_count, MakeReal(kMatrixCellBytes)), 1));
