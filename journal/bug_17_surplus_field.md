@@ -4,7 +4,7 @@
 
 **Cause.** DuckDB ignores surplus fields that are empty or a prefix of the NULL text.
 
-**Fix.** `CsvRecordChecker` counts each record's fields. Refusing every surplus field was rejected, because some exporters end each row with a separator. That is accepted if all rows have it, and either the last column is NOT NULL, or there are two rows and one has no adjacent fields that look like a split number or name. A file in which every row has an unquoted separator inside text, with no space after it, and an empty last value cannot be told from one.
+**Fix.** `CsvRecordChecker` counts each record's fields. Refusing every surplus field was rejected, because some exporters end each row with a separator. That is accepted if all rows have it, and either the last column is NOT NULL, or there are two rows and one has no adjacent fields that look like a split number or name. [Bug 226](bug_226_split_value_in_every_row.md) added further forms.
 
 **Tests.** `storage.surplus_empty_field`, `known_bugs.surplus_field_is_prefix_of_null_text`, `CsvConversionTest.RefusesASurplusFieldThatMayHaveShiftedValues`.
 

@@ -17,6 +17,10 @@ namespace {
 constexpr size_t kMaxTitleLineCount = 50;
 constexpr size_t kMaxFieldCount = 4096;
 constexpr size_t kSampleRecordCount = 100;
+// Matches NormalizeName of a label that introduces the date of a report, and is unlikely to be a row's value.
+constexpr std::string_view kReportDateLabel =
+    "(.*_)?as[_-](of|at)(_date)?|(report(ing)?|business|export|extract|run|snapshot|statement)_(date|period)|"
+    "(created|exported|generated|printed)_(on|at)|date|stand|stichtag";
 
 // The most likely one is first.
 std::vector<std::string> ListSeparators(const CsvFormat& format) {
@@ -216,12 +220,22 @@ class LayoutFinder {
       }
     }
     const size_t value_count = fields.size() - std::ranges::count_if(fields, IsBlankField);
-    // Such as `As of,2026-12-31,,` above a blank line.
-    const bool is_labeled_value = !is_adjacent_to_header && valid_count == 1 && value_count == 2 &&
-                                  fields.size() > 2 && !IsBlankField(fields[0]) && !IsBlankField(fields[1]) &&
+    const bool is_pair = value_count == 2 && !IsBlankField(fields[0]) && !IsBlankField(fields[1]);
+    if (is_pair && IsReportDate(fields[0].text, fields[1].text)) return false;
+    // Such as `Branch,12,,` above a blank line.
+    const bool is_labeled_value = is_pair && !is_adjacent_to_header && valid_count == 1 &&
+                                  fields.size() > 2 &&
                                   fields[0].text.find_first_of("0123456789") == std::string_view::npos;
     if (valid_count > 0 || invalid_count > 0) return valid_count > invalid_count && !is_labeled_value;
     return is_adjacent_to_header && value_count >= std::min<size_t>(layout_.field_names.size(), 2);
+  }
+
+  // Such as `As of,2026-12-31`.
+  bool IsReportDate(std::string_view label, std::string_view value) const {
+    const std::string sql = fmt::format("SELECT 1 WHERE regexp_full_match({}, {})",
+                                        QuoteString(NormalizeName(label)), QuoteString(kReportDateLabel));
+    return value.find_first_of("0123456789") != std::string_view::npos &&
+           !database_.GetConnection().QueryRows(sql).rows.empty();
   }
 
   // Disregards the precision and the scale, so that a row with an invalid value is no title.

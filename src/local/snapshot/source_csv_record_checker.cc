@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <ranges>
 #include <span>
 
@@ -16,11 +17,16 @@ constexpr size_t kThousandsGroupDigits = 3;
 
 // Such as `-12` or `1.234`, but no date or fraction.
 bool IsIntegerPart(std::string_view text) {
+  constexpr auto kGroupSeparators =
+      std::to_array<std::string_view>({".", " ", "'", "\u00A0", "\u202F", "\u2019"});
   text.remove_prefix(std::min(text.find_first_not_of("+-( "), text.size()));
-  constexpr size_t kGroupBytes = kThousandsGroupDigits + 1;
-  while (text.size() > kGroupBytes &&
-         (text[text.size() - kGroupBytes] == '.' || text[text.size() - kGroupBytes] == ' '))
-    text.remove_suffix(kGroupBytes);
+  while (text.size() > kThousandsGroupDigits) {
+    const std::string_view prefix = text.substr(0, text.size() - kThousandsGroupDigits);
+    const auto* separator = std::ranges::find_if(
+        kGroupSeparators, [&](std::string_view suffix) { return prefix.ends_with(suffix); });
+    if (separator == kGroupSeparators.end()) break;
+    text = prefix.substr(0, prefix.size() - separator->size());
+  }
   return !text.empty() && text.find_first_not_of(kDigits) == std::string_view::npos;
 }
 
@@ -54,15 +60,18 @@ void CsvRecordChecker::CheckRecord(const CsvRecord& record) {
   }
   if (field_count > first_field_count_) FailFieldCount(record.line_number, field_count);
   if (field_count < first_field_count_) FailFieldCount(first_line_number_, first_field_count_);
-  if (field_count > field_columns_.size() && !has_unsplit_record_)
-    has_unsplit_record_ = !MayHaveSplitValue(record);
+  if (field_count == field_columns_.size()) return;
+  has_unsplit_record_ = has_unsplit_record_ || !MayHaveSplitValue(record);
+  const CsvField& surplus_field = record.fields[field_columns_.size()];
+  has_null_surplus_field_ |= surplus_field.text.empty() && !surplus_field.is_quoted;
 }
 
 // If a value was split, the empty surplus field is the record's last value.
 void CsvRecordChecker::CheckSurplusFields() const {
   if (first_field_count_ <= field_columns_.size()) return;
-  const bool may_end_with_null = field_columns_.back() == nullptr || field_columns_.back()->is_nullable;
-  if (may_end_with_null && (!has_unsplit_record_ || record_count_ == 1))
+  const bool may_be_last_value = field_columns_.back() == nullptr || field_columns_.back()->is_nullable ||
+                                 (IsTextField(field_columns_.size() - 1) && !has_null_surplus_field_);
+  if (may_be_last_value && (!has_unsplit_record_ || record_count_ == 1))
     FailFieldCount(first_line_number_, first_field_count_);
 }
 
@@ -88,16 +97,54 @@ bool CsvRecordChecker::MayHaveSplitValue(const CsvRecord& record) const {
     const auto& [left, is_left_quoted] = record.fields[field];
     const auto& [right, is_right_quoted] = record.fields[field + 1];
     if (is_left_quoted || is_right_quoted || left.empty()) continue;
-    if (right.starts_with(' ')) return true;
-    if (layout_.separator != "," || !IsIntegerPart(left)) continue;
-    const size_t digit_count = std::min(right.find_first_not_of(kDigits), right.size());
-    const bool is_integer =
-        field_columns_[field] != nullptr && field_columns_[field]->type.kind == TypeKind::kInteger;
-    if (digit_count == kThousandsGroupDigits ||
-        (!is_integer && digit_count > 0 && digit_count == right.size()))
+    if (right.starts_with(' ') || MayBeSplitNumber(record, field) || MayBeSplitText(record, field))
       return true;
   }
   return false;
+}
+
+bool CsvRecordChecker::MayBeSplitNumber(const CsvRecord& record, size_t field) const {
+  const std::string_view left = record.fields[field].text;
+  const std::string_view right = TrimSpaces(record.fields[field + 1].text);
+  const size_t digit_count = std::min(right.find_first_not_of(kDigits), right.size());
+  if (layout_.separator != "," || digit_count == 0) return false;
+  // Digits in a text column are more likely the fraction of `12,0` or `13:02:03,5` than a value.
+  const bool is_fraction =
+      right.find_first_not_of("0123456789eE+-)Z") == std::string_view::npos && IsTextField(field + 1);
+  if (!IsIntegerPart(left)) return is_fraction && std::ranges::count(left, ':') == 2;
+  const bool is_integer =
+      field_columns_[field] != nullptr && field_columns_[field]->type.kind == TypeKind::kInteger;
+  if (digit_count == kThousandsGroupDigits) return true;
+  if (is_integer) return is_fraction && right.find_first_not_of('0') >= digit_count;
+  return is_fraction || digit_count == right.size();
+}
+
+// Such as `Lee,Ann`, unless a later value fits only the column in which it stands. A text rarely has a tab or
+// a vertical bar.
+bool CsvRecordChecker::MayBeSplitText(const CsvRecord& record, size_t field) const {
+  const auto is_null = [&](size_t index) {
+    const std::string_view text = TrimSpaces(record.fields[index].text);
+    return text.empty() || text == file_.csv_format.null_text;
+  };
+  if ((layout_.separator != "," && layout_.separator != ";") || !IsTextField(field) || is_null(field + 1))
+    return false;
+  for (size_t index = field + 1; index < field_columns_.size(); ++index) {
+    const ColumnDefinition* previous_column = field_columns_[index - 1];
+    if (is_null(index)) {
+      if (previous_column != nullptr && !previous_column->is_nullable && !record.fields[index].is_quoted)
+        return false;
+    } else if (IsTextField(index - 1)
+                   ? !IsTextField(index)
+                   : IsIntegerOrDecimal(previous_column->type) &&
+                         record.fields[index].text.find_first_of(kDigits) == std::string_view::npos) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool CsvRecordChecker::IsTextField(size_t field) const {
+  return field_columns_[field] == nullptr || field_columns_[field]->type.kind == TypeKind::kVarchar;
 }
 
 void CsvRecordChecker::FailFieldCount(uint64_t line_number, size_t field_count) const {
@@ -106,8 +153,8 @@ void CsvRecordChecker::FailFieldCount(uint64_t line_number, size_t field_count) 
                   line_number, field_count, field_count == 1 ? "" : "s", layout_.separator,
                   file_.csv_format.has_no_header ? "table" : "header", field_columns_.size(),
                   field_count > field_columns_.size()
-                      ? "quote each value that contains the separator, remove the surplus fields, or state "
-                        "another --separator"
+                      ? "quote each value that contains the separator, remove the surplus fields or add them "
+                        "to the header, or state another --separator"
                       : "complete or remove the line, or quote each value that contains a line break"),
       line_number);
 }

@@ -25,6 +25,9 @@ class CsvRecordChecker {
  private:
   bool IsHeader(const CsvRecord& record) const;
   bool MayHaveSplitValue(const CsvRecord& record) const;
+  bool MayBeSplitNumber(const CsvRecord& record, size_t field) const;
+  bool MayBeSplitText(const CsvRecord& record, size_t field) const;
+  bool IsTextField(size_t field) const;
   [[noreturn]] void FailFieldCount(uint64_t line_number, size_t field_count) const;
 
   const SourceFile& file_;
@@ -34,7 +37,8 @@ class CsvRecordChecker {
   uint64_t record_count_ = 0;
   uint64_t first_line_number_ = 0;
   size_t first_field_count_ = 0;
-  bool has_unsplit_record_ = false;  // among those with surplus fields
+  bool has_unsplit_record_ = false;      // among those with surplus fields
+  bool has_null_surplus_field_ = false;  // the first of some record is empty and unquoted
 };
 
 }  // namespace tercet

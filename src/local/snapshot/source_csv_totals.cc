@@ -44,6 +44,7 @@ struct Sums {
 struct SumChecks {
   std::vector<std::string> numbers;  // select items
   std::string has_sum = "FALSE";
+  std::string has_zero_sum = "FALSE";  // like `has_sum`, but the sum may be zero
   std::string has_only_sums = "TRUE";
 };
 
@@ -129,16 +130,22 @@ class TotalFinder {
       if (IsNumberType(table_.columns[column].type)) columns.push_back(column);
     }
     Sums sums{.has_only_sums = !columns.empty()};
+    bool has_zero_sum = false;
     for (size_t first = 0; first < columns.size(); first += kColumnsPerQuery) {
       SumChecks checks;
       for (size_t index = first; index < std::min(first + kColumnsPerQuery, columns.size()); ++index)
         AddSumChecks(columns[index], checks);
-      const SqlRow result =
-          QueryRows(fmt::format("SELECT {}, {} FROM (SELECT *, {} FROM {})", checks.has_sum,
-                                checks.has_only_sums, JoinSql(checks.numbers), candidates))[0];
+      const SqlRow result = QueryRows(fmt::format("SELECT {}, {}, {} FROM (SELECT *, {} FROM {})",
+                                                  checks.has_sum, checks.has_only_sums, checks.has_zero_sum,
+                                                  JoinSql(checks.numbers), candidates))[0];
       sums.has_sum |= IsSet(result[0]);
       sums.has_only_sums &= IsSet(result[1]);
+      has_zero_sum |= IsSet(result[2]);
     }
+    // Any groups of a ledger may add up to zero, so only a last row that is set apart is a total of zero.
+    const bool may_be_zero = has_likely_label_ || (has_label_ ? has_possible_label_ && !has_name_
+                                                              : has_gap_ && sums.has_only_sums);
+    sums.has_sum |= has_zero_sum && may_be_zero;
     return sums;
   }
 
@@ -176,13 +183,10 @@ class TotalFinder {
       const std::string has_subtotals =
           format_equality(fmt::format("sum(if(is_candidate, {}, NULL))", name), data_sum,
                           fmt::format("if({} > 0, {}, 0)", digits, tolerance));
-      // Any groups of a ledger may add up to zero, so only a last row that is set apart is a total of zero.
-      const bool may_be_zero =
-          has_likely_label_ || (has_label_ ? has_possible_label_ && !has_name_ : has_gap_);
       const std::string is_nonzero = fmt::format("abs({}) > 1e-9 * {}", data_sum, magnitude);
       checks.has_sum +=
-          fmt::format(" OR {} AND ({}) OR {} AND {}", may_be_zero ? magnitude + " > 0" : last_value + " <> 0",
-                      is_total, is_nonzero, has_subtotals);
+          fmt::format(" OR {} <> 0 AND ({}) OR {} AND {}", last_value, is_total, is_nonzero, has_subtotals);
+      checks.has_zero_sum += fmt::format(" OR {} > 0 AND ({})", magnitude, is_total);
       is_last_sum += " OR " + is_total;
     }
     checks.has_only_sums += " AND (" + is_last_sum + ")";

@@ -263,6 +263,46 @@ TEST(CsvConversionTest, InfersTheSeparatorOfAFileWithoutHeaderOnlyIfItIsUnique) 
   EXPECT_EQ(ReadCsv(kColumns, "1,\"a;b\"\n", {.has_no_header = true}), "1|a;b\n");
 }
 
+TEST(CsvConversionTest, RefusesASplitValueInEveryRow) {
+  for (const auto& [columns, content] : std::vector<std::pair<std::string, std::string>>{
+           {"a VARCHAR, b VARCHAR", "a,b\nLee,Ann,\nLi,Bo,\n"},
+           {"a VARCHAR", "a;ignored\nx;y;\nv;w;\n"},
+           {"a VARCHAR, b VARCHAR, c INTEGER, d INTEGER", "a,b,c,d\nLee,Ann,,5,\nLi,Bo,,6,\n"},
+           {"a DOUBLE, b VARCHAR NOT NULL", "a,b\n1,234.50,\"\"\n2,000.00,\"\"\n"},
+           {"a DOUBLE, b VARCHAR", "a,b\n1'234,50,\n1,5E3,\n12,5-,\n"},
+           {"a INTEGER, b VARCHAR", "a,b\n12,0,\n13,00,\n"},
+           {"a TIME, b VARCHAR", "a,b\n13:02:03,5,\n13:02:04,25,\n"}}) {
+    EXPECT_THAT(ReadCsv(columns, content), HasSubstr("quote each value that contains the separator"))
+        << content;
+  }
+}
+
+TEST(CsvConversionTest, AcceptsATrailingSeparatorAfterTextsThatCannotBeSplit) {
+  for (const char* content : {"a,b,\nx,y,\nv,w,\n", "a|b\nx|y|\nv|w|\n", "a,b\n\"x\",y,\nv,w,\n"})
+    EXPECT_EQ(ReadCsv("a VARCHAR, b VARCHAR", content), "x|y\nv|w\n") << content;
+  EXPECT_EQ(ReadCsv("a VARCHAR, b VARCHAR NOT NULL", "a,b\nx,y,\nv,w,\n"), "x|y\nv|w\n");
+  EXPECT_EQ(ReadCsv("a VARCHAR, b VARCHAR", "a,b\nx,y,\nv,,\n"), "x|y\nv|NULL\n");
+  EXPECT_EQ(ReadCsv("a VARCHAR, b VARCHAR, c INTEGER", "a,b,c\nx,y,1,\nv,w,,\n"), "x|y|1\nv|w|NULL\n");
+}
+
+TEST(CsvConversionTest, SkipsAReportDateDirectlyAboveTheHeader) {
+  const std::string columns = "a VARCHAR, d DATE, n INTEGER";
+  for (const char* title : {"As of,2026-12-31,\n", "Loans,,\nBalances as at,31/12/2026,\n",
+                            "Report Date,2026-12-31,\nGenerated on,2027-01-02,\n"})
+    EXPECT_EQ(ReadCsv(columns, title + std::string("a,d,n\nx,,1\n")), "x|NULL|1\n") << title;
+  EXPECT_EQ(ReadCsv("a VARCHAR, b VARCHAR", "As of,2026-12-31\na,b\nx,y\n"), "x|y\n");
+  for (const char* row : {"Acme,2026-12-31,\n", "Created,2026-12-31,\n", "As of,2026-12-31,7\n"})
+    EXPECT_THAT(ReadCsv(columns, row + std::string("a,d,n\nx,,1\n")), HasSubstr("above the header")) << row;
+}
+
+TEST(CsvConversionTest, KeepsALastRowOfZeroThatHasItsOwnNumber) {
+  const std::string columns = "id INTEGER, amount INTEGER, account INTEGER";
+  const std::string ledger = "id,amount,account\n1,5,7\n2,-5,8\n3,2,7\n4,-2,8\n";
+  for (const char* total_row : {"", "skip"})
+    EXPECT_THAT(ReadCsv(columns, ledger + "5,0,\n", {.total_row = total_row}), HasSubstr("8\n5|0|NULL\n"));
+  EXPECT_THAT(ReadCsv(columns, ledger + ",0,\n"), HasSubstr("line 6 looks like a total"));
+}
+
 TEST(CsvConversionTest, TellsRowsAboveTheHeaderFromATitle) {
   for (const char* title :
        {"Loans,\n", "Loans, 2026\n", "Created,by Ann\n", "Rows:,1\n", "\"Loans\" of 2026\n"})
