@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "catalog/serialization.h"
+#include "common/encoding.h"
 #include "local/columnar/key_fingerprints.h"
 #include "local/columnar/parquet_writer.h"
 #include "local/columnar/row_stream.h"
@@ -77,8 +78,15 @@ class MergeTask {
     std::vector<std::string> streams;
     size_t row_count = 0;
     size_t byte_count = 0;
+    RowHashesByFile row_hashes;
     for (const std::filesystem::path& input : context_.files.inputs) {
       for (auto& [name, stream] : ReadBundle(input)) {
+        if (name == kRowHashSection) {
+          BinaryReader reader(stream);
+          const size_t file = reader.ReadInteger();
+          row_hashes[file] += reader.ReadInteger();
+          continue;
+        }
         row_count += RowStreamReader({&stream, 1}, specification_.columns.size()).GetRowCount();
         byte_count += streams.emplace_back(std::move(stream)).size();
         if (row_count <= kMaxRunRows && byte_count <= kMaxRunBytes) continue;
@@ -89,7 +97,7 @@ class MergeTask {
     WriteRun(streams);
     writer_.WriteFooter();
     context_.WriteBundles(key_bundles_);
-    TaskSummary summary{.columns = columns_};
+    TaskSummary summary{.columns = columns_, .row_hashes = std::move(row_hashes)};
     if (row_count_ > 0)
       summary.segments.push_back({.id = ComputeSegmentId(path_),
                                   .row_count = row_count_,

@@ -69,8 +69,10 @@ struct Snapshot {
   // Unrounded upper bounds, from which an append derives its manifest. Both are empty before version 3.
   std::vector<uint64_t> key_counts;  // parallel to TableDefinition::keys
   std::vector<ColumnSummary> columns;
-  uint64_t append_count = 0;         // since all rows were last written
-  std::set<uint64_t> source_hashes;  // SourceFile::content_hash of the files that its rows came from
+  uint64_t append_count = 0;  // since all rows were last written
+  // SourceFile::content_hash and HashRows of each file that its rows came from, and HashRows of each
+  // delivery.
+  std::set<uint64_t> source_hashes;
 };
 
 // `snapshot` with NULL in the columns that were appended to `table` since.

@@ -185,9 +185,12 @@ BuiltSnapshot BuildSnapshot(const Catalog& catalog, const SnapshotRequest& reque
       MergeColumnSummary(snapshot.columns.at(column), summary.columns[column]);
     for (const auto& [key_check, count] : summary.fingerprint_counts) fingerprint_counts[key_check] += count;
     for (auto& [key_check, fingerprints] : summary.suspects) suspects[key_check].merge(fingerprints);
+    for (const auto& [file, hash] : summary.row_hashes) built.row_hashes[file] += hash;
     if (summary.public_rows) built.public_rows = std::move(summary.public_rows);
     if (summary.public_statistics) built.public_statistics = std::move(summary.public_statistics);
   }
+  for (const auto& [file, hash] : built.row_hashes) snapshot.source_hashes.insert(hash);
+  if (!built.row_hashes.empty()) snapshot.source_hashes.insert(SumRowHashes(built.row_hashes));
   for (const auto& [key_check, fingerprints] : suspects)
     CheckSuspects(catalog, request, key_check, fingerprints, run_job);
   for (size_t key = 0; key < specification.rules.table.keys.size(); ++key)

@@ -17,6 +17,7 @@ struct BuiltSnapshot {
   // One of these two describes a public table.
   std::optional<std::vector<SqlRow>> public_rows;  // sorted
   std::optional<PublicTableStatistics> public_statistics;
+  RowHashesByFile row_hashes;
 };
 
 // Runs a job, stores its new segments, and returns the summaries of SnapshotJob::GetResults().

@@ -39,6 +39,8 @@ struct SnapshotTaskContext {
 
 std::string GetKeySection(size_t key_check);
 inline const std::string kRowSection = "rows";
+// In a split task's first bundle, once per FileRange: the file's index and HashRows of the range.
+inline const std::string kRowHashSection = "row_hash";
 
 // Validates the rows of its sources, and writes them to one bundle per bucket.
 TaskSummary RunSplitTask(TaskDatabase& database, const SnapshotTaskContext& context);

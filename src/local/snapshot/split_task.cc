@@ -1,6 +1,9 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
+#include "common/encoding.h"
 #include "common/error.h"
 #include "local/columnar/row_stream.h"
 #include "local/exchange.h"
@@ -35,6 +38,7 @@ class SplitTask {
     const TableRules& rules = specification_.rules;
     CheckFileUnchanged(file.path, file.version);
     next_bucket_ = range.file;
+    row_hash_ = 0;
     uint64_t row_count = 0;
     ReportReadErrors(file.path, [&] {
       const RowValidator validator(database_, rules,
@@ -45,6 +49,9 @@ class SplitTask {
       });
     });
     CheckFileUnchanged(file.path, file.version);
+    std::string& section = row_hash_sections_.emplace(kRowHashSection, "")->second;
+    AppendInteger(section, range.file);
+    AppendInteger(section, row_hash_);
     if (row_count == range.rows.count) return;
     throw UserError(
         fmt::format("{}: the file is corrupt, or changed while it was read: expected {} rows, but read {}",
@@ -60,7 +67,7 @@ class SplitTask {
   void WriteOutputs() {
     std::vector<std::string> streams = writer_.FinishStreams();
     for (size_t bucket = 0; bucket < streams.size(); ++bucket) {
-      Bundle bundle;
+      Bundle bundle = std::exchange(row_hash_sections_, {});
       for (const std::filesystem::path& path : spill_paths_[bucket]) {
         bundle.merge(ReadBundle(path));
         GetSystemFileSystem().Remove(path);
@@ -95,6 +102,7 @@ class SplitTask {
         buckets[row] = hash & (specification_.bucket_count - 1);
       }
       writer_.AppendRows(*batch, buckets);
+      row_hash_ += HashRows(*batch, specification_.rules.table.columns.size());
       row_count += buckets.size();
       if (writer_.GetByteCount() > kMaxBufferedBytes) SpillStreams();
     }
@@ -115,6 +123,8 @@ class SplitTask {
   RowStreamWriter writer_;
   std::vector<std::vector<std::filesystem::path>> spill_paths_;  // by bucket
   uint64_t next_bucket_ = 0;                                     // if rows are distributed round-robin
+  uint64_t row_hash_ = 0;                                        // of the current FileRange
+  Bundle row_hash_sections_;
 };
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "local/snapshot/row_hashes.h"
 #include "local/snapshot/snapshot_request.h"
 
 namespace tercet {
@@ -25,6 +26,7 @@ struct TaskSummary {
   std::map<size_t, uint64_t> fingerprint_counts;  // distinct ones, by index of a KeyCheck
   SuspectFingerprints suspects;
   std::vector<KeyOccurrence> occurrences;
+  RowHashesByFile row_hashes;
   // One of these two describes a public table.
   std::optional<std::vector<SqlRow>> public_rows;  // sorted
   std::optional<PublicTableStatistics> public_statistics;

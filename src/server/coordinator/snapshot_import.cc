@@ -14,6 +14,7 @@
 #include "server/coordinator/delivery_commit.h"
 #include "server/coordinator/delivery_dates.h"
 #include "server/coordinator/domain_tables.h"
+#include "server/coordinator/duplicate_files.h"
 #include "server/coordinator/logged_catalog.h"
 #include "server/coordinator/snapshot_job_runner.h"
 #include "server/coordinator/source_discovery.h"
@@ -197,26 +198,22 @@ class TableImporter {
                                                     request_.business_date, job_request);
     job_request.files = InspectSourceFiles(job_context, request_, sources_, result_.warnings);
     result_.file_count = job_request.files.size();
-    for (const SourceFile& file : job_request.files) {
-      result_.row_count += file.row_count;
-      if (!request_.is_append || request_.allows_duplicate_files) continue;
-      const std::set<uint64_t>& added_hashes = job_request.base->source_hashes;
-      if (!added_hashes.contains(file.content_hash) && !added_hashes.contains(file.file_hash)) continue;
-      throw UserError(fmt::format(
-          "{}: a file with this content was already added to {}, so its rows are not appended; if "
-          "this repeats a command that was interrupted or timed out, that one has succeeded. "
-          "--allow-duplicate-files would add the rows a second time",
-          file.path, request_.table));
-    }
+    for (const SourceFile& file : job_request.files) result_.row_count += file.row_count;
+    if (request_.is_append && !request_.allows_duplicate_files) CheckAppendedBytes(job_request);
     if (previous_ && request_.KeepsRows()) {
       std::ranges::move(CheckAppendedDate(request_, GetSortDate(context_, *previous_), base_history_,
                                           context_.federation.tables.at(request_.table).max_age_days),
                         std::back_inserter(result_.warnings));
     }
-    return BuildSnapshot(MakeCatalog(context_.federation, catalog), job_request,
-                         {CollectPublishedBounds(context_, record), request_.pinned_manifest},
-                         WorkerJobRunner{job_context, catalog, replicas_.GetWorkers(), reservation_, timeout_,
-                                         stores_segments});
+    BuiltSnapshot built = BuildSnapshot(MakeCatalog(context_.federation, catalog), job_request,
+                                        {CollectPublishedBounds(context_, record), request_.pinned_manifest},
+                                        WorkerJobRunner{job_context, catalog, replicas_.GetWorkers(),
+                                                        reservation_, timeout_, stores_segments});
+    if (request_.allows_duplicate_files) return built;
+    if (request_.is_append) CheckAppendedRows(job_request, built.row_hashes);
+    std::ranges::move(CompareFileRows(job_request.files, sources_, built.row_hashes),
+                      std::back_inserter(result_.warnings));
+    return built;
   }
 
   bool IsBaseLost() const {
