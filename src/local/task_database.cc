@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <array>
 #include <mutex>
 #include <set>
 #include <vector>
@@ -42,6 +43,13 @@ DuckDbDatabase TakeDatabase() {
   // The file cache would only evict hash tables.
   DuckDbConnection(database).Execute("SET enable_external_file_cache = false");
   return database;
+}
+
+// DuckDbErrorKind::kStatement does not suffice: a value can cause a syntax error in a LIKE pattern, or a
+// "Not implemented" error in time_bucket.
+bool IsInternalError(std::string_view message) {
+  constexpr std::array kPrefixes = {"Parser Error", "Binder Error", "Catalog Error", "INTERNAL Error"};
+  return std::ranges::any_of(kPrefixes, [&](const char* prefix) { return message.starts_with(prefix); });
 }
 
 }  // namespace
@@ -111,7 +119,8 @@ std::optional<QueryError> TaskDatabase::CatchQueryError(const std::function<void
       if (kind == kUnclassified && !CanAllocate(limits_.memory_bytes)) throw;
       const bool may_succeed = kind == kUnclassified || kind == kLimitExceeded;
       if (!may_succeed || !earlier_kinds.insert(kind).second)
-        return QueryError{kind == kLimitExceeded || message.ends_with(kBoundExceededMessage), message};
+        return QueryError{kind == kLimitExceeded || message.ends_with(kBoundExceededMessage), message,
+                          IsInternalError(message)};
     }
   }
 }

@@ -30,6 +30,7 @@ struct TaskLimits {
 struct QueryError {
   bool is_limit_exceeded = false;  // one of TaskLimits
   std::string message;             // may quote values
+  bool is_internal = false;        // a defect of Tercet or of DuckDB
 };
 
 // Uses one thread, so that row order and floating-point sums repeat.

@@ -1,13 +1,14 @@
 #include "plan/answer.h"
 
 #include <array>
+#include <bit>
 #include <cmath>
 
 namespace tercet {
 namespace {
 
 // Indexed by ErrorClass.
-constexpr std::array<const char*, kErrorClassCount> kErrorMessages = {
+constexpr std::array<const char*, kOutputErrorPlaneCount> kErrorMessages = {
     "a value is out of range or cannot be converted; cast to a wider type, or use TRY_CAST",
     "the answer has more rows than limits.max_result_rows; add a LIMIT or a filter, or raise the limit",
     "a padded partition overflowed; submit the query again, with a new hash seed",
@@ -17,6 +18,8 @@ constexpr std::array<const char*, kErrorClassCount> kErrorMessages = {
     "a recursive CTE needs more steps than limits.max_recursion_depth; "
     "shorten the string with left(), keep fewer rows per group with row_number(), or join on more columns",
 };
+constexpr const char* kInternalErrorMessage =
+    "an owner's statement failed with an internal error; the log of the worker that ran it has the details";
 
 // Removes and returns the lowest `bit_count` bits.
 BigInt TakeBits(BigInt& bits, size_t bit_count) {
@@ -36,9 +39,11 @@ Answer DecodeAnswer(const std::vector<OutputColumn>& columns, const ClearColumn&
   }
   for (size_t row = 0; row < output.row_count; ++row) {
     BigInt bits = output.GetValue(row);
-    for (const char* message : kErrorMessages) {
-      if (TakeBits(bits, 1) != 0) answer.error = message;
-    }
+    const uint64_t error_planes = TakeBits(bits, kOutputErrorPlaneCount).get_ui();
+    if (error_planes != 0)
+      answer.error = error_planes == kInternalErrorPlanes
+                         ? kInternalErrorMessage
+                         : kErrorMessages.at(std::bit_width(error_planes) - 1);
     if (TakeBits(bits, 1) == 0) break;
     SqlRow& values = answer.rows.rows.emplace_back();
     for (const OutputColumn& column : columns) {

@@ -18,8 +18,13 @@ enum class ErrorClass {
   kTooManyRows,        // more than limits.max_result_rows
   kPartitionOverflow,  // a padded partition was too small; a new hash seed helps
   kBoundExceeded,      // a value lies outside the bounds that the plan assumed, such as a string length
+  kInternal,           // DuckDB rejected generated SQL, or failed an assertion
 };
-inline constexpr size_t kErrorClassCount = 4;
+inline constexpr size_t kErrorClassCount = 5;
+// An output, which is a stored format, has a plane for each class but kInternal. That class sets two planes.
+inline constexpr size_t kOutputErrorPlaneCount = 4;
+inline constexpr uint64_t kInternalErrorPlanes =
+    1U << static_cast<int>(ErrorClass::kOutOfRange) | 1U << static_cast<int>(ErrorClass::kBoundExceeded);
 
 // A plan of Placement::kLocal, which an owner evaluates on its own part of each table. Its first
 // `key_count` columns are its key. Relations are canonical and carry few columns, so that equal work of

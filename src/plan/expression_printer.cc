@@ -66,6 +66,24 @@ ExpressionPtr ExpandCoalesce(const ExpressionPtr& original) {
   return MakeCase(std::move(branches));
 }
 
+// False if `call` keeps characters whole. A format writes one byte for `%c` or for a thousands separator, and
+// the pattern `\C` matches one byte.
+bool CanSplitCharacter(const Expression& call) {
+  const bool is_format = call.function == Function::kPrintf || call.function == Function::kFormat;
+  if (!is_format && call.function != Function::kRegexpReplace && call.function != Function::kRegexpExtract &&
+      call.function != Function::kRegexpExtractAll && call.function != Function::kStringSplitRegex)
+    return false;
+  const auto* pattern = is_format ? nullptr : std::get_if<std::string>(&call.arguments.at(1)->value);
+  return pattern == nullptr || pattern->find("\\C") != std::string::npos;
+}
+
+// `value`, a string or a list of strings, or an error if it is not UTF-8. DuckDB 1.5.1 does not check the
+// results of functions, although its other functions and its Parquet reader rely on valid strings.
+std::string PrintUtf8Check(const std::string& value, const SqlType& type) {
+  return type == kVarcharType ? fmt::format("decode(encode({}))", value)
+                              : fmt::format("list_transform({}, lambda part: decode(encode(part)))", value);
+}
+
 std::string PrintFunction(const Expression& call, const std::vector<std::string>& arguments) {
   // The lambda hides the argument from DuckDB's common subexpression elimination, which would move it out of
   // TRY. It also copies the selected rows: inside a CASE branch, the TRY of DuckDB 1.5.1 returns values of
@@ -90,6 +108,7 @@ std::string PrintFunction(const Expression& call, const std::vector<std::string>
     const std::string name =
         call.function == Function::kCoalesce ? "COALESCE" : QuoteIdentifier(GetFunctionName(call.function));
     text = fmt::format("{}({})", name, fmt::join(arguments, ", "));
+    if (CanSplitCharacter(call)) text = PrintUtf8Check(text, call.type);
   }
   return fmt::format("CAST({} AS {})", text, call.type.name);
 }

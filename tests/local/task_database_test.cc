@@ -118,6 +118,19 @@ TEST(TaskDatabaseTest, NeverBlamesTheQueryForAFailureOfTheEnvironment) {
   EXPECT_THROW(database.CatchQueryError(read_file), DuckDbError);
 }
 
+TEST(TaskDatabaseTest, DistinguishesInvalidSqlFromInvalidValues) {
+  const TemporaryDirectory directory;
+  TaskDatabase database(directory.GetPath(), {});
+  const auto is_internal = [&](const std::string& sql) {
+    return database.CatchQueryError([&] { database.GetConnection().Execute(sql); }).value().is_internal;
+  };
+  for (const char* sql : {"SELECT missing_column", "FROM missing_table", "SELEC 1"})
+    EXPECT_TRUE(is_internal(sql)) << sql;
+  for (const std::string value :
+       {"ln(range)", "like_escape('a', 'b', 'c' || range)", "time_bucket(to_days(range), DATE '2026-01-01')"})
+    EXPECT_FALSE(is_internal("SELECT " + value + " FROM range(1)")) << value;
+}
+
 TEST(TaskDatabaseTest, BlamesTheQueryForAnUnclassifiedErrorOnlyIfItRepeats) {
   const TemporaryDirectory directory;
   TaskDatabase database(directory.GetPath(), {});

@@ -9,6 +9,7 @@
 #include "compiler/import/function_allow_list.h"
 #include "compiler/import/row_values.h"
 #include "compiler/import/table_functions.h"
+#include "plan/analysis/function_ranges.h"
 #include "plan/expression_traits.h"
 #include "plan/refusal_context.h"
 
@@ -255,6 +256,9 @@ ExpressionPtr ExpressionImporter::ImportFunction(const Json& json) const {
   ExpressionPtr call = MakeFunction(function, std::move(arguments), ImportType(json.at("return_type")));
   if (IsRowGenerator(name)) CheckListSize(database_, call);
   call = FoldConstants(std::move(call));
+  // Rewrites assume that a rounding propagates NULL.
+  if (RemovesAllDigits(call))
+    return MakeFunction(Function::kCoalesce, {call, MakeConstant(BigInt(0), call->type)}, call->type);
   return IsUnsignedNegation(call) ? NegateUnsigned(call->arguments.front()) : call;
 }
 

@@ -211,8 +211,7 @@ ExpressionPtr JoinSplitter::SplitQuotient(const DecomposableCall& measure) {
     const ExpressionPtr& other = operands[1 - index];
     if (measure.function != Function::kSum || FindSide(other)) continue;
     if (IsFreeKey(operands[index])) {
-      const ExpressionPtr factor = SplitKey(operands[index]);
-      return MakeProduct(factor, SplitMeasure({Function::kSum, other}), kDoubleType);
+      return SplitScaledSum(operands[index], other);
     }
     if (FindSide(operands[index])) {
       if (const ExpressionPtr merged = MergeFactor(other, operands[index]))
@@ -280,10 +279,7 @@ ExpressionPtr JoinSplitter::SplitByDivisor(const DecomposableCall& measure) {
 ExpressionPtr JoinSplitter::SplitByDividend(const ExpressionPtr& quotient) {
   const ExpressionPtr& divisor = quotient->arguments[1];
   if (!FindCastOperand(divisor)) return nullptr;
-  const ExpressionPtr key = SplitKey(quotient->arguments[0]);
-  return MakeProduct(
-      key, SplitMeasure({Function::kSum, MakeRealFunction(Function::kDivide, {MakeReal(1), divisor})}),
-      kDoubleType);
+  return SplitScaledSum(quotient->arguments[0], MakeRealFunction(Function::kDivide, {MakeReal(1), divisor}));
 }
 
 ExpressionPtr JoinSplitter::SplitAddition(const ExpressionPtr& addition) {

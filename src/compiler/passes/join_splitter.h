@@ -54,6 +54,11 @@ class JoinSplitter {
   // `sum` is the factored sum of the DOUBLE products of `factors`. The result is NaN where a product or their
   // sum would be, although `sum` is infinite.
   ExpressionPtr RestoreNan(const ExpressionPtr& sum, const Factors& factors);
+  // Adds factors whose product has the sign of `term`, or of its reciprocal, and is zero where that is. False
+  // if the sign is no product of one factor per input.
+  bool CollectSignFactors(const ExpressionPtr& term, bool is_reciprocal, Factors& factors) const;
+  // SUM(key * term) as key * SUM(term), if IsFreeKey(key). Null if that could hide a NaN.
+  ExpressionPtr SplitScaledSum(const ExpressionPtr& key, const ExpressionPtr& term);
 
   PlanPtr join_;
   PassContext& context_;

@@ -52,4 +52,31 @@ ExpressionPtr JoinSplitter::RestoreNan(const ExpressionPtr& sum, const Factors& 
   return result;
 }
 
+bool JoinSplitter::CollectSignFactors(const ExpressionPtr& term, bool is_reciprocal, Factors& factors) const {
+  // It has one value in all pairs of two partial rows, so the sum shows its effect.
+  if (IsFreeKey(term)) return true;
+  if (const std::optional<size_t> side = FindSide(term)) {
+    const ExpressionPtr value =
+        is_reciprocal ? MakeRealFunction(Function::kDivide, {MakeReal(1), term}) : term;
+    ExpressionPtr& factor = factors.at(*side);
+    factor = factor != nullptr ? MakeProduct(factor, value, kDoubleType) : value;
+    return true;
+  }
+  if (FindCastOperand(term) != nullptr || IsLosslessCast(term))
+    return CollectSignFactors(term->arguments[0], is_reciprocal, factors);
+  return IsCallOf(term, {Function::kMultiply, Function::kDivide}) &&
+         CollectSignFactors(term->arguments[0], is_reciprocal, factors) &&
+         CollectSignFactors(term->arguments[1], is_reciprocal != (term->function == Function::kDivide),
+                            factors);
+}
+
+ExpressionPtr JoinSplitter::SplitScaledSum(const ExpressionPtr& key, const ExpressionPtr& term) {
+  Factors factors = {nullptr, nullptr, key};
+  if (context_.analyzer.GetBounds(join_, key).real.may_be_nonfinite &&
+      !CollectSignFactors(term, /*is_reciprocal=*/false, factors))
+    return nullptr;
+  const ExpressionPtr factor = SplitKey(key);
+  return RestoreNan(MakeProduct(factor, SplitMeasure({Function::kSum, term}), kDoubleType), factors);
+}
+
 }  // namespace tercet

@@ -169,7 +169,10 @@ class SqlTask {
   bool TryPlan(const std::set<size_t>& relations, const PlanPtr& plan, const QueryRunner& run_query) {
     const std::optional<QueryError> error = RunPlan(plan, run_query);
     if (!error) return true;
-    FailRelations(relations, error->is_limit_exceeded ? ErrorClass::kBoundExceeded : ErrorClass::kOutOfRange,
+    FailRelations(relations,
+                  error->is_limit_exceeded ? ErrorClass::kBoundExceeded
+                  : error->is_internal     ? ErrorClass::kInternal
+                                           : ErrorClass::kOutOfRange,
                   error->message);
     return false;
   }

@@ -21,6 +21,7 @@ Range Rescale(const Range& range, int source_scale, int target_scale) {
 }
 
 std::optional<Range> ComputeRoundedRange(const ExpressionPtr& call, const Range& range) {
+  if (RemovesAllDigits(call)) return Range{0, 0};
   int digits = 0;
   if (call->arguments.size() == 2) {
     const auto* constant = std::get_if<BigInt>(&call->arguments[1]->value);
@@ -66,6 +67,14 @@ std::optional<Range> ComputeSumRange(const ExpressionPtr& call, const std::vecto
 }
 
 }  // namespace
+
+bool RemovesAllDigits(const ExpressionPtr& call) {
+  if (!IsCallOf(call, {Function::kRound, Function::kTrunc}) || call->arguments.size() != 2) return false;
+  const SqlType& type = call->arguments[0]->type;
+  const auto* digit_count = std::get_if<BigInt>(&call->arguments[1]->value);
+  return type.kind == TypeKind::kDecimal && digit_count != nullptr && *digit_count < 0 &&
+         *digit_count <= type.scale - type.precision;
+}
 
 std::string GetUnitName(const ExpressionPtr& call) {
   const auto* constant = std::get_if<std::string>(&call->arguments.front()->value);

@@ -19,4 +19,8 @@ std::optional<Range> ComputeResultRange(const ExpressionPtr& call, const std::ve
 // True if `call` extracts a field, such as the quarter, from a date or timestamp that cannot be infinite.
 bool IsFieldOfFiniteDate(const ExpressionPtr& call, const std::vector<ValueBounds>& arguments);
 
+// True for round or trunc of a DECIMAL to a power of ten beyond its precision. DuckDB then returns 0, even
+// for NULL.
+bool RemovesAllDigits(const ExpressionPtr& call);
+
 }  // namespace tercet

@@ -74,9 +74,10 @@ class LengthRules {
     static const std::regex kNumber("[0-9]{1,9}");
     const std::string format = GetConstantText(0).value_or("");
     uint64_t longest = 0;
-    for (size_t index = 1; index < arguments_.size(); ++index) longest = std::max(longest, GetText(index));
-    const uint64_t field_count = std::ranges::count(format, call_->function == Function::kFormat ? '{' : '%');
-    uint64_t length = std::max(SumTexts(), AddBounds(format.size(), MultiplyBounds(field_count, longest)));
+    for (size_t index = 1; index < arguments_.size(); ++index) longest = std::max(longest, BoundField(index));
+    const uint64_t field_count = std::max<uint64_t>(
+        std::ranges::count(format, call_->function == Function::kFormat ? '{' : '%'), arguments_.size() - 1);
+    uint64_t length = AddBounds(GetText(0), MultiplyBounds(field_count, longest));
     for (std::sregex_iterator number(format.begin(), format.end(), kNumber), end; number != end; ++number)
       length = AddBounds(length, std::stoull(number->str()));
     return length;
@@ -84,6 +85,25 @@ class LengthRules {
 
  private:
   uint64_t GetText(size_t index) const { return BoundText(call_->arguments[index]->type, arguments_[index]); }
+
+  // Of the argument `index` of format or printf. A number may have a separator after every third digit.
+  uint64_t BoundField(size_t index) const {
+    constexpr uint64_t kMaxAffixLength = std::string_view("-0.000000").size();
+    const std::optional<std::string> format = GetConstantText(0);
+    const auto may_use = [&](const char* specifiers) {
+      return !format || format->find_first_of(specifiers) != std::string::npos;
+    };
+    const SqlType& type = call_->arguments[index]->type;
+    const ValueBounds& bounds = arguments_[index];
+    uint64_t digit_count = 0;
+    // A decimal or octal digit holds at least 3 bits.
+    if (type == kDoubleType && may_use("fF")) {
+      digit_count = std::max(bounds.real.max_exponent, 0) / 3 + 1;
+    } else if (type.kind == TypeKind::kInteger) {
+      digit_count = std::max<uint64_t>(bounds.range.GetBitWidth(), 64) / (may_use("bB") ? 1 : 3) + 1;
+    }
+    return std::max(GetText(index), digit_count == 0 ? 0 : digit_count + digit_count / 3 + kMaxAffixLength);
+  }
 
   uint64_t SumTexts() const {
     uint64_t total = 0;

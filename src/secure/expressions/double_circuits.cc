@@ -115,8 +115,10 @@ CheckedWord CastFromDouble(CircuitBuilder& builder, const Float& value, const Sq
     const BigInt limit = std::min<BigInt>(BigInt(GetDoublePowerOfTen(type.precision)) - 1, range.maximum);
     return ConvertToInteger(builder, value, {-limit, limit}, Rounding::kHalfAwayFromZero);
   }
-  // DuckDB compares with the minimum before rounding. HUGEINT's minimum is itself out of range.
   CheckedWord result = ConvertToInteger(builder, value, range, Rounding::kHalfToEven);
+  if (type.name == "UHUGEINT") return result;
+  // For other types DuckDB compares with the minimum before rounding. HUGEINT's minimum is itself out of
+  // range.
   const Range floor_range = {range.minimum + (type.name == "HUGEINT" ? 1 : 0), range.maximum};
   result.is_valid =
       builder.And(result.is_valid, ConvertToInteger(builder, value, floor_range, Rounding::kFloor).is_valid);

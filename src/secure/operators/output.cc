@@ -54,7 +54,8 @@ Condition TestErrors(const SecureContext& context, ErrorClass error_class, bool 
 // it suppresses the overflow (I6).
 Condition TestOverflow(const SecureContext& context) {
   Condition overflows = TestErrors(context, ErrorClass::kPartitionOverflow);
-  for (const ErrorClass error_class : {ErrorClass::kBoundExceeded, ErrorClass::kOutOfRange}) {
+  for (const ErrorClass error_class :
+       {ErrorClass::kInternal, ErrorClass::kBoundExceeded, ErrorClass::kOutOfRange}) {
     const Condition has_owner_error = TestErrors(context, error_class, /*only_from_owners=*/true);
     overflows = Conjoin(overflows, context.GetRows({}).Negate(has_owner_error));
   }
@@ -67,14 +68,25 @@ std::vector<Condition> ClassifyErrors(const SecureContext& context) {
   const RowOperations one_row = context.GetRows({});
   std::vector<Condition> classes(kErrorClassCount);
   Condition has_no_earlier_class;
-  for (const ErrorClass error_class : {ErrorClass::kPartitionOverflow, ErrorClass::kBoundExceeded,
-                                       ErrorClass::kOutOfRange, ErrorClass::kTooManyRows}) {
+  for (const ErrorClass error_class :
+       {ErrorClass::kPartitionOverflow, ErrorClass::kInternal, ErrorClass::kBoundExceeded,
+        ErrorClass::kOutOfRange, ErrorClass::kTooManyRows}) {
     const Condition occurs = error_class == ErrorClass::kPartitionOverflow ? TestOverflow(context)
                                                                            : TestErrors(context, error_class);
     classes[static_cast<size_t>(error_class)] = Conjoin(has_no_earlier_class, occurs);
     has_no_earlier_class = Conjoin(has_no_earlier_class, one_row.Negate(occurs));
   }
   return classes;
+}
+
+// The kOutputErrorPlaneCount planes for the result of ClassifyErrors.
+std::vector<Condition> EncodeErrors(const RowOperations& one_row, const std::vector<Condition>& classes) {
+  std::vector<Condition> planes(classes.begin(), classes.begin() + kOutputErrorPlaneCount);
+  for (size_t plane = 0; plane < planes.size(); ++plane) {
+    if ((kInternalErrorPlanes >> plane & 1) != 0)
+      planes[plane] = one_row.Disjoin({planes[plane], classes[static_cast<size_t>(ErrorClass::kInternal)]});
+  }
+  return planes;
 }
 
 }  // namespace
@@ -97,7 +109,7 @@ SecretOutput BuildOutput(SecureContext& context, const Block& block,
     return RepeatScalar(builder, one_row.GetBit(condition), block.shape);
   };
   std::vector<ValueId> planes;
-  std::ranges::transform(errors, std::back_inserter(planes), repeat);
+  std::ranges::transform(EncodeErrors(one_row, errors), std::back_inserter(planes), repeat);
   const Condition is_released =
       Conjoin(block.is_valid, {.terms = {repeat(one_row.Negate(one_row.Disjoin(errors)))}});
 

@@ -178,4 +178,4 @@ def case_sum_of_products_with_infinity(federation: Federation) -> None:
 
 def case_sum_of_scaled_quotients_with_infinity(federation: Federation) -> None:
     """Likewise if the other factor is a quotient that reads both sides of the join."""
-    check_infinite_products(federation, ["x / greatest(r.k - 2, 1) * y"])
+    check_infinite_products(federation, ["x / greatest(r.k - 2, 1) * y", "y * (n / greatest(r.k - 2, 1))", "n * r.k / (2 * r.k) * y"])

@@ -32,3 +32,22 @@ def case_negative_fraction_as_uhugeint(federation: Federation) -> None:
     """`TRY_CAST` of the DOUBLE -0.25 to UHUGEINT on shares is 0."""
     sql = "SELECT TRY_CAST(min(x) AS UHUGEINT) FROM t"
     check_duckdb_result(federation, "x DOUBLE", ("(-0.25)", "(1)"), sql)
+
+
+def case_functions_that_split_a_character(federation: Federation) -> None:
+    """Each function that can return a part of a character fails instead."""
+    start_split_table(federation, "n INTEGER, s VARCHAR", "(200000, 'éa')", "(300000, 'éb')")
+    for output in (
+        "format('{:té}', n)",
+        "s || printf('%c', 200)",
+        r"regexp_extract(s, '\C')",
+        r"regexp_replace(s, '\C', 'x')",
+        r"regexp_extract_all(s, '\C')",
+        r"string_split_regex(s, '\C[ab]')[1]",
+    ):
+        result = federation.run_approved_sql(
+            f"SELECT ({output})::VARCHAR, count(*) FROM t GROUP BY 1", OWNERS
+        )
+        check_condition(
+            is_refusal(result, "cannot be converted"), f"an error of {output}", ascii(str(result))
+        )
