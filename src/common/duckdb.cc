@@ -9,6 +9,7 @@
 
 #include "common/duckdb_api.h"
 #include "common/error.h"
+#include "common/pattern_matching.h"
 #include "common/row_literal.h"
 
 namespace tercet {
@@ -133,6 +134,9 @@ DuckDbDatabase::DuckDbDatabase(const DuckDbOptions& options) : state_(std::make_
     const std::unique_ptr<char, void (*)(void*)> owner(message, api::FreeMemory);
     throw DuckDbError(message != nullptr ? message : "cannot open a database", DuckDbErrorKind::kEnvironment);
   }
+  OwnedHandle<api::CloseConnection> registration;
+  if (api::OpenConnection(state_->handle, &registration.handle) != 0) FailCall(nullptr);
+  RegisterPatternFunctions(registration.handle);
   DuckDbConnection connection(*this);
   static const std::vector<std::string> kOptimizers = ListOptimizers(connection);
   std::vector<std::string> disabled_optimizers = kOptimizers;

@@ -4,6 +4,7 @@
 
 #include "plan/arithmetic_printer.h"
 #include "plan/expression_traits.h"
+#include "plan/pattern_printer.h"
 #include "plan/sql_printer.h"
 
 namespace tercet {
@@ -94,6 +95,7 @@ std::string PrintFunction(const Expression& call, const std::vector<std::string>
                            ? PrintExpression(ExpandCoalesce(call.arguments[0]))
                            : arguments.at(0));
   if (std::optional<std::string> predicate = PrintPredicate(call.function, arguments)) return *predicate;
+  if (std::optional<std::string> match = PrintPatternMatch(call, arguments)) return *match;
   std::string text;
   if (call.function == Function::kExactAdd || call.function == Function::kExactMultiply) {
     text = PrintExactArithmetic(call, arguments);
