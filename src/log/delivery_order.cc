@@ -21,10 +21,9 @@ void DeliveryOrder::RetractSnapshot(uint64_t version) {
 }
 
 std::optional<uint64_t> DeliveryOrder::FindLatestVersion() const {
-  for (const auto& [sort_date, version] : std::views::reverse(positions_)) {
-    if (!deliveries_.at(version).is_pruned) return version;
-  }
-  return std::nullopt;
+  if (positions_.empty()) return std::nullopt;
+  const uint64_t version = positions_.rbegin()->second;
+  return deliveries_.at(version).is_pruned ? std::nullopt : std::optional(version);
 }
 
 std::optional<uint64_t> DeliveryOrder::FindVersionForDate(const std::string& business_date) const {

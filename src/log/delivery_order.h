@@ -21,7 +21,9 @@ class DeliveryOrder {
   // As if it had never been added.
   void RetractSnapshot(uint64_t version);
 
-  // The last snapshot that is not pruned.
+  // True for a pruned snapshot, and false for a retracted one.
+  bool HasDelivery(uint64_t version) const { return deliveries_.contains(version); }
+  // The last delivery; std::nullopt if that one is pruned.
   std::optional<uint64_t> FindLatestVersion() const;
   // The last delivery for `business_date` or an earlier date; std::nullopt if that one is pruned. If there is
   // no such delivery, the last snapshot without a date.

@@ -70,9 +70,10 @@ DeliveryHistory DeliveryCommitter::LoadHistory(const LoggedSnapshot& latest, con
 void DeliveryCommitter::CheckCorrections(const SnapshotImport& entry, const LoggedSnapshot& base) const {
   const std::set<std::string> dates = context_.log.ReadState([&](const LogState& state) {
     std::set<std::string> later_dates;
-    for (const LoggedSnapshot& snapshot : std::views::values(state.GetSnapshots())) {
-      if (snapshot.log_index > base.log_index && !snapshot.is_dropped && snapshot.owner == base.owner &&
-          snapshot.record->table == base.record->table && !snapshot.record->business_date.empty())
+    const DeliveryOrder& order = state.GetDeliveryOrder(base.record->table, base.owner);
+    for (const auto& [version, snapshot] : state.GetSnapshots()) {
+      if (snapshot.log_index > base.log_index && order.HasDelivery(version) &&
+          !snapshot.record->business_date.empty())
         later_dates.insert(snapshot.record->business_date);
     }
     return later_dates;
