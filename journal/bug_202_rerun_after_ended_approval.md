@@ -1,7 +1,9 @@
-# Bug 202: a rerun needs its approval and inputs under the running policy (open)
+# Bug 202: a rerun needed its approval and inputs under the running policy
 
 - **Found by** the review of the fix of bug 31, by a model.
-- **Symptom.** A query that overflowed fails, with the cause, if a policy that was adopted while it ran ends its approval or adds an owner. So does one whose input is pruned while its recipient is down. No answer is wrong, and the outcome is final.
-- **Cause.** The log takes a batch for finished at its commit. Only the recipient then sees the overflow, and by then the nodes may run the next policy.
-- **Why it stays open.** A fix needs the recipient to acknowledge every batch in the log, so a recipient that is down would block policy changes and pruning. It was not implemented.
-- **Test.** `batch_identity.rerun_after_ended_approval`, expected to fail.
+- **Symptom.** A query that overflowed failed if a policy that was adopted while it ran ended its approval or added an owner. So did one whose input was pruned while its recipient was down.
+- **Cause.** The log took a batch for finished at its commit. Only the recipient then sees the overflow, and by then the nodes ran the next policy.
+- **Fix.** The recipient of a batch with partitions logs a `receipt` or a rerun for each output. Until then pruning keeps the inputs, and an adopted policy waits, so the rerun has the original's policy. The log orders a late rerun against the first carry-over, and rejects the later of the two.
+- **Rejected.** A rerun under the new policy without an approval could use a wider `visible_to`. An unlimited wait would let one absent recipient stop every other's batches, so the policy waits for at most 120 s. A recipient that is down for longer gets the refusal if the new policy ends the approval: the owners have withdrawn the only policy under which they approved the query.
+- **Tests.** `batch_identity.rerun_after_ended_approval`, `rerun_receipts.*`, `ReceiptTest.*`.
+- **Cost.** A record type and a field. One more log commit before each answer of a partitioned batch shows as released. An absent recipient of such a batch delays a policy by up to 120 s, and keeps its inputs from being pruned, though not from being dropped.

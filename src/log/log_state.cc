@@ -87,6 +87,13 @@ std::vector<size_t> LoggedBatch::ListQueries(QueryOutcome::Kind kind) const {
   return queries;
 }
 
+bool LoggedBatch::AwaitsReceipt(size_t query) const {
+  const QueryOutcome& outcome = outcomes[query];
+  return record->is_partitioned && original_id.empty() && !is_purged &&
+         outcome.kind == QueryOutcome::Kind::kCommitted && !outcome.is_received &&
+         outcome.late_canceller.empty();
+}
+
 void LogState::ApplyEntry(const LogEntry& entry) {
   Check(entry.position.index == index_ + 1, "log entries must be applied in order");
   // A repeated statement has no effect: a delayed retry of an approval must not undo its revocation.
@@ -103,6 +110,7 @@ void LogState::ApplyEntry(const LogEntry& entry) {
       rejection = error.what();
     }
     rejections_[statement_id] = std::move(rejection);
+    last_relevant_indexes_[entry.statement.author] = entry.position.index;
   }
   ++index_;
 }
@@ -139,6 +147,7 @@ void LogState::ApplyRecord(const LogEntry& entry, DeliveryRecord record) {
     const uint64_t version =
         std::max<uint64_t>(entry.position.index, snapshots_.empty() ? 0 : snapshots_.rbegin()->first + 1);
     snapshot_versions_[{owner, snapshot.snapshot_id}] = version;
+    RecordPolicyUse(snapshot.policy_hash);
     live_versions_[{snapshot.table, owner}].insert(version);
     delivery_orders_[{snapshot.table, owner}].AddSnapshot(version, snapshot.business_date);
     const auto shared_record = std::make_shared<const SnapshotRecord>(std::move(snapshot));
@@ -185,6 +194,11 @@ void LogState::ApplyRecord(const LogEntry& entry, const DropRecord& record) {
     if (const auto batch_id = FindPinningBatch(*version)) {
       throw UserError(fmt::format(
           "snapshot {} is pinned by the unfinished batch {}; wait for it or cancel it", *version, *batch_id));
+    }
+    if (const auto batch_id = FindUnreceivedReader(*version); batch_id && record.is_pruning) {
+      throw UserError(
+          fmt::format("snapshot {} is pinned until the recipient of batch {} has stored its answers",
+                      *version, *batch_id));
     }
     LoggedSnapshot& snapshot = snapshots_.at(*version);
     const PartKey part{snapshot.record->table, snapshot.owner};
@@ -248,7 +262,8 @@ void LogState::ApplyRecord(const LogEntry& entry, BatchRecord record) {
   CheckBatchId(author, record);
   CheckVersions(record.versions, record.policy_hash);
   CheckOneBindingPerTemplate(record);
-  if (policy_changes_.IsReplaced(parties_[0], record.policy_hash, format_))
+  if (policy_changes_.IsReplaced(parties_[0], record.policy_hash, format_) &&
+      !CanRerunUnderReplacedPolicy(*this, record.rerun_of, record.policy_hash))
     throw UserError("the policy has been replaced");
   if (!record.rerun_of.empty()) CheckRerun(*this, author, record);
   LoggedBatch batch{.log_index = entry.position.index,
@@ -266,6 +281,13 @@ void LogState::ApplyRecord(const LogEntry& entry, BatchRecord record) {
     batch.original_id = original->record->batch_id;
   }
   if (!batch.original_id.empty()) GetBatch(batch.original_id).rerun_ids.push_back(record.batch_id);
+  if (!record.rerun_of.empty()) {
+    LoggedBatch& original = GetBatch(record.rerun_of);
+    for (const size_t query : record.rerun_queries) original.outcomes[query].is_received = true;
+    UpdateUnfinishedBatches(entry, original);
+  }
+  recipients_.insert(record.recipient);
+  RecordPolicyUse(record.policy_hash);
   if (!hash_seed_ && !IsHashSeedRetired(record.hash_seed)) hash_seed_ = record.hash_seed;
   batch.record = std::make_shared<const BatchRecord>(std::move(record));
   UpdateUnfinishedBatches(entry, batch);
@@ -350,12 +372,35 @@ void LogState::ApplyRecord(const LogEntry& entry, const OverflowRecord& record) 
   if (hash_seed_ == batch.hash_seed) hash_seed_.reset();
 }
 
+void LogState::ApplyRecord(const LogEntry& entry, const ReceiptRecord& record) {
+  LoggedBatch& batch = GetBatch(record.batch_id);
+  CheckQueryIndex(batch, record.query);
+  if (entry.statement.author != batch.record->recipient)
+    throw UserError(fmt::format("only the recipient of batch {} logs a receipt", record.batch_id));
+  batch.outcomes[record.query].is_received = true;
+  UpdateUnfinishedBatches(entry, batch);
+}
+
 void LogState::ApplyRecord(const LogEntry& entry, const PolicyRecord& record) {
   policy_changes_.ApplyRecord(entry, record, format_);
 }
 
+// After its carry-over, an organization does not return to the earlier policy, under which the rerun needs
+// it.
+void LogState::CheckConcurrentReruns(const CarryOverRecord& record) const {
+  for (const std::string& batch_id : unfinished_batch_ids_) {
+    const LoggedBatch& batch = batches_.at(batch_id);
+    if (batch.record->rerun_of.empty() || !batches_.at(batch.record->rerun_of).record->is_partitioned)
+      continue;
+    if (batch.log_index > record.base_index && batch.record->policy_hash != record.policy_hash)
+      throw UserError(fmt::format("batch {} runs again under the earlier policy", batch.original_id));
+  }
+}
+
 void LogState::ApplyRecord(const LogEntry& entry, const CarryOverRecord& record) {
+  CheckConcurrentReruns(record);
   policy_changes_.ApplyRecord(entry, record);
+  RecordPolicyUse(record.policy_hash);
   for (const uint64_t version : record.versions) {
     const auto snapshot = snapshots_.find(version);
     if (snapshot != snapshots_.end() && snapshot->second.owner == entry.statement.author)
@@ -381,6 +426,7 @@ void LogState::ApplyRecord(const LogEntry& entry, const PurgeRecord& record) {
   for (LoggedBatch* attempt : attempts) {
     attempt->is_purged = true;
     purged_keys_.insert(attempt->storage_key);
+    UpdateUnfinishedBatches(entry, *attempt);
     if (format_ >= 3) continue;
     // The rerun keeps its answers, and so becomes a batch of its own.
     for (const std::string& rerun_id : std::exchange(attempt->rerun_ids, {}))
@@ -395,12 +441,22 @@ LoggedBatch& LogState::GetBatch(const std::string& batch_id) {
 }
 
 void LogState::UpdateUnfinishedBatches(const LogEntry& entry, LoggedBatch& batch) {
+  if (batch.finish_time == 0) last_relevant_indexes_[batch.record->recipient] = entry.position.index;
   if (batch.IsFinished()) {
     if (batch.finish_time == 0) batch.finish_time = entry.unix_time;
     unfinished_batch_ids_.erase(batch.record->batch_id);
   } else {
     unfinished_batch_ids_.insert(batch.record->batch_id);
   }
+  unreceived_batch_ids_.erase(batch.record->batch_id);
+  for (size_t query = 0; query < batch.outcomes.size(); ++query) {
+    if (batch.AwaitsReceipt(query)) unreceived_batch_ids_.insert(batch.record->batch_id);
+  }
+}
+
+uint64_t LogState::GetLastRelevantIndex(const std::string& organization) const {
+  const auto index = last_relevant_indexes_.find(organization);
+  return index == last_relevant_indexes_.end() ? 0 : index->second;
 }
 
 std::optional<uint64_t> LogState::FindSnapshotVersion(const std::string& owner,
@@ -426,6 +482,22 @@ std::optional<std::string> LogState::FindPinningBatch(uint64_t version) const {
   return std::nullopt;
 }
 
+std::optional<std::string> LogState::FindUnreceivedReader(uint64_t version) const {
+  const LoggedSnapshot& snapshot = snapshots_.at(version);
+  for (const std::string& batch_id : unreceived_batch_ids_) {
+    const LoggedBatch& batch = batches_.at(batch_id);
+    if (snapshot.is_dropped || policy_changes_.HasLeft(batch.record->recipient) ||
+        FindVersion(batch.record->versions, snapshot.record->table, snapshot.owner) != version)
+      continue;
+    for (size_t query = 0; query < batch.outcomes.size(); ++query) {
+      if (batch.AwaitsReceipt(query) &&
+          std::ranges::count(batch.record->queries[query].tables, snapshot.record->table) > 0)
+        return batch_id;
+    }
+  }
+  return std::nullopt;
+}
+
 std::vector<uint64_t> LogState::SortSnapshots(const std::set<uint64_t>& versions) const {
   const auto get_date = [&](uint64_t version) -> const std::string& {
     return snapshots_.at(version).record->business_date;
@@ -441,12 +513,28 @@ std::vector<uint64_t> LogState::SortSnapshots(const std::set<uint64_t>& versions
   return sorted;
 }
 
+void LogState::RecordPolicyUse(const std::string& policy_hash) {
+  if (format_ > 1) later_format_policy_hashes_.insert(policy_hash);
+}
+
+bool LogState::HasRevertedPolicy(uint64_t version) const {
+  const LoggedSnapshot& snapshot = snapshots_.at(version);
+  return snapshot.format == 1 && std::ranges::none_of(snapshot.policy_hashes, [&](const std::string& hash) {
+           return later_format_policy_hashes_.contains(hash);
+         });
+}
+
 SnapshotVersions LogState::GetLatestVersions(const std::string& policy_hash,
                                              const std::string& business_date) const {
   SnapshotVersions latest;
   for (const auto& [part, order] : delivery_orders_) {
-    const std::optional<uint64_t> version =
+    std::optional<uint64_t> version =
         business_date.empty() ? order.FindLatestVersion() : order.FindVersionForDate(business_date);
+    // Format 1 has no dates, so its snapshots are ordered by version.
+    const std::set<uint64_t>& versions = live_versions_.at(part);
+    while (version && *version != *versions.begin() && HasRevertedPolicy(*version) &&
+           !snapshots_.at(*version).policy_hashes.contains(policy_hash))
+      version = *std::prev(versions.find(*version));
     if (version && snapshots_.at(*version).policy_hashes.contains(policy_hash))
       latest[part.first][part.second] = *version;
   }
@@ -455,8 +543,15 @@ SnapshotVersions LogState::GetLatestVersions(const std::string& policy_hash,
 
 std::vector<uint64_t> LogState::ListSuccessors(uint64_t version, int format) const {
   const LoggedSnapshot& snapshot = snapshots_.at(version);
-  if (format >= 3 && !snapshot.is_dropped)
-    return delivery_orders_.at({snapshot.record->table, snapshot.owner}).ListSuccessors(version);
+  if (format >= 3 && !snapshot.is_dropped) {
+    std::vector<uint64_t> successors =
+        delivery_orders_.at({snapshot.record->table, snapshot.owner}).ListSuccessors(version);
+    std::erase_if(successors, [&](uint64_t successor) {
+      return HasRevertedPolicy(successor) &&
+             !snapshots_.at(successor).policy_hashes.contains(snapshot.record->policy_hash);
+    });
+    return successors;
+  }
   std::vector<uint64_t> sorted = SortSnapshots(live_versions_.at({snapshot.record->table, snapshot.owner}));
   const auto position = std::ranges::find(sorted, version);
   if (position != sorted.end()) sorted.erase(sorted.begin(), position + 1);
@@ -513,6 +608,9 @@ RunHistories LogState::ListRunHistories(const ApprovedQuery& query, const std::s
 
 std::set<uint64_t> LogState::ListVersionsPinnedByApprovals(const std::string& policy_hash) const {
   std::set<uint64_t> pinned_versions;
+  for (const auto& [version, snapshot] : snapshots_) {
+    if (FindUnreceivedReader(version)) pinned_versions.insert(version);
+  }
   for (const Approval* approval : approvals_.ListApprovals("")) {
     if (approval->is_ended ||
         (approval->policy_hash != policy_hash && policy_changes_.HasLeft(approval->owner)))

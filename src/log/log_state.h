@@ -43,6 +43,7 @@ struct QueryOutcome {
   std::array<StoredOutput, 3> outputs;
   int64_t confirmation_time = 0;  // the Unix time of the latest confirmation; 0 without any
   std::string late_canceller;     // who cancelled the query after its commit, which ends only a rerun
+  bool is_received = false;       // the recipient has logged a receipt or a rerun of the output
 
   const std::string& GetAttemptId() const { return outputs[0].attempt_id; }  // requires kCommitted
 };
@@ -69,6 +70,8 @@ struct LoggedBatch {
   }
   std::vector<size_t> ListQueries(QueryOutcome::Kind kind) const;
   bool IsFinished() const { return ListQueries(QueryOutcome::Kind::kPending).empty(); }
+  // Whether `query` has a committed output whose recipient may yet find a partition overflow in it.
+  bool AwaitsReceipt(size_t query) const;
 };
 
 // One query of a batch that a LogState holds.
@@ -116,11 +119,13 @@ class LogState {
   bool IsSnapshotDropped(const std::string& owner, const std::string& snapshot_id) const;
   // The ID of an unfinished batch that reads the snapshot.
   std::optional<std::string> FindPinningBatch(uint64_t version) const;
+  // The ID of a batch whose possible rerun would read the snapshot. That prevents its pruning, not its drop.
+  std::optional<std::string> FindUnreceivedReader(uint64_t version) const;
   // The versions that any owner's approval requires now under `policy_hash`, or may yet be carried over to
-  // require. They can still be dropped.
+  // require, and those that the rerun of an approved batch may yet read. They can still be dropped.
   std::set<uint64_t> ListVersionsPinnedByApprovals(const std::string& policy_hash) const;
   // Of each table part, the last snapshot in its DeliveryOrder, or the one for `business_date`, if it is
-  // valid under `policy_hash`.
+  // valid under `policy_hash`. An invalid one that HasRevertedPolicy is skipped.
   SnapshotVersions GetLatestVersions(const std::string& policy_hash,
                                      const std::string& business_date = "") const;
   // The snapshots that follow `version`, which is not dropped, in its DeliveryOrder. Format 2 omits the
@@ -153,6 +158,12 @@ class LogState {
   // In the order of acceptance.
   const std::vector<const LoggedBatch*>& GetBatchSequence() const { return batch_sequence_; }
   const std::set<std::string>& GetUnfinishedBatchIds() const { return unfinished_batch_ids_; }
+  // The batches with a query that AwaitsReceipt.
+  const std::set<std::string>& GetUnreceivedBatchIds() const { return unreceived_batch_ids_; }
+  // Of the last entry that `organization` made, or that changed a batch whose recipient it is; else 0.
+  uint64_t GetLastRelevantIndex(const std::string& organization) const;
+  // Of all batches.
+  const std::set<std::string>& GetRecipients() const { return recipients_; }
   uint64_t GetLastBatchIndex() const { return last_batch_index_; }
   // The storage keys of the purged batches.
   const std::set<std::string>& GetPurgedKeys() const { return purged_keys_; }
@@ -175,6 +186,7 @@ class LogState {
   void ApplyRecord(const LogEntry& entry, const OutputRecord& record);
   void ApplyRecord(const LogEntry& entry, const TerminationRecord& record);
   void ApplyRecord(const LogEntry& entry, const OverflowRecord& record);
+  void ApplyRecord(const LogEntry& entry, const ReceiptRecord& record);
   void ApplyRecord(const LogEntry& entry, const PolicyRecord& record);
   void ApplyRecord(const LogEntry& entry, const CarryOverRecord& record);
   void ApplyRecord(const LogEntry& entry, const DepartureRecord& record) {
@@ -185,9 +197,14 @@ class LogState {
     size_records_.ApplyRecord(entry, std::move(record));
   }
 
+  // Whether the snapshot has format 1, and no entry of a later format uses its policy. It then supersedes
+  // others only under the policies for which it is valid, as all snapshots did in format 1.
+  bool HasRevertedPolicy(uint64_t version) const;
   bool CouldBeFormat2Pruning(uint64_t version) const;
   void CheckBatchId(const std::string& author, const BatchRecord& record) const;
   QueryOutcome AdmitQuery(const LogEntry& entry, const BatchRecord& record, size_t query) const;
+  void CheckConcurrentReruns(const CarryOverRecord& record) const;
+  void RecordPolicyUse(const std::string& policy_hash);
   void AddRuns(const LoggedBatch& batch);
   // The snapshots of one table part in the order of format 2.
   std::vector<uint64_t> SortSnapshots(const std::set<uint64_t>& versions) const;
@@ -203,6 +220,7 @@ class LogState {
   std::set<SnapshotKey> dropped_snapshots_;
   std::map<PartKey, std::set<uint64_t>> live_versions_;
   std::map<PartKey, DeliveryOrder> delivery_orders_;
+  std::set<std::string> later_format_policy_hashes_;  // that entries after format 1 have used
   Approvals approvals_;
   PolicyChanges policy_changes_;
   std::set<std::string> purged_keys_;
@@ -212,6 +230,9 @@ class LogState {
   std::map<std::string, LoggedBatch> batches_;
   std::vector<const LoggedBatch*> batch_sequence_;
   std::set<std::string> unfinished_batch_ids_;
+  std::set<std::string> unreceived_batch_ids_;
+  std::set<std::string> recipients_;
+  std::map<std::string, uint64_t> last_relevant_indexes_;  // by organization
   std::optional<uint64_t> hash_seed_;
   std::set<uint64_t> retired_seeds_;
 };

@@ -97,6 +97,14 @@ bool PolicyChanges::IsReplaced(const std::string& organization, const std::strin
   return !history.adoptions.empty() && history.adoptions.back().vote.previous_hash == policy_hash;
 }
 
+bool PolicyChanges::HasOtherActivation(const std::string& policy_hash, uint64_t log_index) const {
+  return std::ranges::any_of(histories_, [&](const auto& entry) {
+    const PolicyActivation& activation = entry.second.activation;
+    return !activation.policy_hash.empty() && activation.policy_hash != policy_hash &&
+           activation.base_index >= log_index;
+  });
+}
+
 std::set<std::string> PolicyChanges::ListDissentingParties(const std::string& policy_hash) const {
   std::set<std::string> names;
   for (const std::string& party : parties_) {

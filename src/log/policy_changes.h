@@ -60,6 +60,8 @@ class PolicyChanges {
   // Whether `organization` has adopted a change of `policy_hash`, and has not returned to that policy.
   bool IsReplaced(const std::string& organization, const std::string& policy_hash,
                   int format = kRecordFormat) const;
+  // Whether any organization's latest carry-over names another policy, and was made after entry `log_index`.
+  bool HasOtherActivation(const std::string& policy_hash, uint64_t log_index) const;
   // The computing parties whose latest adoption or carry-over names another policy. Without any, the policy
   // is in force.
   std::set<std::string> ListDissentingParties(const std::string& policy_hash) const;

@@ -12,12 +12,13 @@
 
 namespace tercet {
 
-constexpr MessageType MakeLogMessageType(std::string_view name) {
+constexpr MessageType MakeLogMessageType(std::string_view name, bool allows_former_members = false) {
   return {.name = name,
           .sender_roles = {Role::kCoordinator},
           .request_class = EgressClass::kControl,
           .response_class = EgressClass::kControl,
-          .has_public_errors = true};
+          .has_public_errors = true,
+          .allows_former_members = allows_former_members};
 }
 
 // From the sequencer to a computing party.
@@ -25,14 +26,18 @@ inline constexpr MessageType kProbeReplica = MakeLogMessageType("log.probe");   
 inline constexpr MessageType kPromiseEpoch = MakeLogMessageType("log.promise");  // -> ReplicaSummary
 inline constexpr MessageType kReadTail = MakeLogMessageType("log.read_tail");    // first index -> entries
 inline constexpr MessageType kAppendEntries = MakeLogMessageType("log.append");  // -> signature
+// A CommitCertificate without signatures -> signature.
+inline constexpr MessageType kCertifyPosition = MakeLogMessageType("log.certify");
 // From any coordinator to the sequencer.
 inline constexpr MessageType kProposeStatement = MakeLogMessageType("log.propose");  // -> committed index
-inline constexpr MessageType kFollowLog = MakeLogMessageType("log.follow");          // -> FollowResponse
-inline constexpr MessageType kGetCommittedIndex = MakeLogMessageType("log.committed_index");
+inline constexpr MessageType kFollowLog =
+    MakeLogMessageType("log.follow", /*allows_former_members=*/true);  // -> FollowResponse
+inline constexpr MessageType kGetCommittedIndex =
+    MakeLogMessageType("log.committed_index", /*allows_former_members=*/true);
 
-inline constexpr std::array kLogMessageTypes = {kProbeReplica,     kPromiseEpoch,     kReadTail,
-                                                kAppendEntries,    kProposeStatement, kFollowLog,
-                                                kGetCommittedIndex};
+inline constexpr std::array kLogMessageTypes = {kProbeReplica,      kPromiseEpoch,     kReadTail,
+                                                kAppendEntries,     kProposeStatement, kFollowLog,
+                                                kGetCommittedIndex, kCertifyPosition};
 
 struct ReplicaSummary {
   std::string incarnation;  // random for each start of the process
@@ -70,8 +75,9 @@ struct FollowResponse {
   std::vector<LogEntry> entries;  // after FollowRequest::known; they may end before the certificate
   CommitCertificate certificate;  // the latest
   std::string stall_reason;       // empty if the log can commit
+  bool has_left = false;          // the follower is a former member, so `certificate` covers only a prefix
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FollowResponse, entries, certificate, stall_reason)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FollowResponse, entries, certificate, stall_reason, has_left)
 
 struct LogTimeouts {
   std::chrono::milliseconds call_timeout = std::chrono::seconds(20);  // expiry causes a retry

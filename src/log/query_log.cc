@@ -44,8 +44,24 @@ nlohmann::json QueryLog::HandleRequest(const std::string& sender, const MessageT
   if (type.name == kProbeReplica.name) return replica_.GetSummary();
   if (type.name == kPromiseEpoch.name) return replica_.PromiseEpoch(request);
   if (type.name == kReadTail.name) return replica_.ReadEntries(request, replica_.GetSummary().last.index);
+  if (type.name == kCertifyPosition.name) {
+    const auto certificate = request.get<CommitCertificate>();
+    return replica_.CertifyPosition(certificate.epoch, certificate.position);
+  }
   Check(type.name == kAppendEntries.name, "the message type does not belong to the log");
   return replica_.AppendEntries(request);
+}
+
+nlohmann::json QueryLog::HandleFormerMemberRequest(const std::string& sender, const MessageType& type,
+                                                   const nlohmann::json& request) {
+  const uint64_t last_index = ReadState([&](const LogState& state) {
+    if (!state.GetPolicyChanges().HasLeft(sender))
+      throw EnvironmentError(fmt::format("waiting for the policy that readmits {}", sender));
+    return state.GetLastRelevantIndex(sender);
+  });
+  if (type.name == kGetCommittedIndex.name) return last_index;
+  Check(type.name == kFollowLog.name, "a former member may not send the message type");
+  return GetSequencer().ReadPrefix(request, last_index);
 }
 
 Sequencer& QueryLog::GetSequencer() {
@@ -106,6 +122,7 @@ void QueryLog::FetchEntries() {
     const std::scoped_lock lock(mutex_);
     if (!is_ready_ && is_reconciled) spdlog::info("event=log_ready index={}", state_.GetIndex());
     is_ready_ = is_reconciled;
+    has_left_ = response.has_left;
     stall_reason_ = response.stall_reason;
     last_response_time_ = Clock::now();
   }
@@ -125,6 +142,11 @@ void QueryLog::ApplyCommittedEntries() {
 bool QueryLog::IsReady() const {
   const std::scoped_lock lock(mutex_);
   return is_ready_;
+}
+
+bool QueryLog::HasLeft() const {
+  const std::scoped_lock lock(mutex_);
+  return has_left_;
 }
 
 uint64_t QueryLog::GetIndex() const {

@@ -30,10 +30,16 @@ class QueryLog {
   // Serves the message types of log/protocol.h for the coordinator of the organization `sender`. May block.
   nlohmann::json HandleRequest(const std::string& sender, const MessageType& type,
                                const nlohmann::json& request);
+  // Likewise for a `sender` that has left, which reads the log only up to LogState::GetLastRelevantIndex.
+  nlohmann::json HandleFormerMemberRequest(const std::string& sender, const MessageType& type,
+                                           const nlohmann::json& request);
 
   // Whether the state includes every entry that was committed before this process started, and a computing
   // party's copy has been reconciled. Until then the state may be stale, and must not be acted on.
   bool IsReady() const;
+  // Whether the sequencer serves this organization as a former member. The state is then that of a prefix of
+  // the log, and CommitRecord throws UserError.
+  bool HasLeft() const;
   // What the log is waiting for; empty if it can commit.
   std::string GetStallReason() const;
 
@@ -78,6 +84,7 @@ class QueryLog {
   mutable std::condition_variable_any changed_;
   LogState state_;
   bool is_ready_ = false;
+  bool has_left_ = false;
   std::string stall_reason_;
   std::chrono::steady_clock::time_point last_response_time_;
   std::jthread follower_thread_;

@@ -43,7 +43,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BatchRecord, batch_id, request_h
                                                 hash_seed, versions, queries, plan_hash, business_date,
                                                 absent_owners, fingerprint_seed, sort_divisor,
                                                 partition_divisor, size_index, disk_percent, rerun_of,
-                                                rerun_queries)
+                                                rerun_queries, is_partitioned)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BatchAliasRecord, batch_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PublishedSize, statistic_id, tables, bound)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SizeRecord, versions, sizes, base_index)
@@ -51,11 +51,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoredOutput, query, attempt_id, rounds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputRecord, batch_id, outputs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TerminationRecord, batch_id, queries, failure)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OverflowRecord, batch_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReceiptRecord, batch_id, query)
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Organization, name, coordinator_address, ca_certificate,
                                    retired_ca_certificates, revoked_certificates)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PolicyDocument, policy_hash, policy_text, schema_sql, organizations)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PolicyRecord, change_id, previous_hash, document, voters, base_index)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PolicyRecord, change_id, previous_hash, document, voters,
+                                                base_index, leaving_organizations)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CarriedApproval, sql_hash, recipient, policy_hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CarryOverRecord, policy_hash, versions, approvals,
                                                 file_policy_hash, organizations, base_index, is_settled,

@@ -13,8 +13,9 @@ namespace {
 
 // Parallel to the alternatives of Record.
 constexpr std::array<std::string_view, std::variant_size_v<Record>> kTypeNames = {
-    "snapshot", "drop",       "approval", "revocation", "batch", "output", "termination", "overflow",
-    "delivery", "compaction", "policy",   "carry_over", "purge", "sizes",  "batch_alias", "departure"};
+    "snapshot",    "drop",     "approval",    "revocation", "batch",  "output",
+    "termination", "overflow", "delivery",    "compaction", "policy", "carry_over",
+    "purge",       "sizes",    "batch_alias", "departure",  "receipt"};
 
 template <size_t Index = 0>
 Record ParseBody(const std::string& type_name, const nlohmann::json& body) {

@@ -161,6 +161,9 @@ struct BatchRecord {
   // If not empty, this is a further attempt of that batch, after a partition overflow (log/reruns.h).
   std::string rerun_of;
   std::set<size_t> rerun_queries;  // the others are refused
+  // Its plan hashes rows into padded partitions, so the recipient logs a ReceiptRecord or a rerun for each
+  // output.
+  bool is_partitioned = false;
 };
 
 // The author has repeated another organization's batch, which is from now on the author's batch of that ID.
@@ -192,6 +195,12 @@ struct OverflowRecord {
   std::string batch_id;
 };
 
+// The recipient of a partitioned batch has opened the output of `query`, which needs no rerun.
+struct ReceiptRecord {
+  std::string batch_id;
+  size_t query = 0;
+};
+
 // The author's vote for a change of the policy. It replaces the author's open vote.
 struct PolicyRecord {
   std::string change_id;  // empty: for no change
@@ -199,6 +208,7 @@ struct PolicyRecord {
   PolicyDocument document;
   std::set<std::string> voters;  // the organizations of both policies
   uint64_t base_index = 0;
+  std::map<std::string, Organization> leaving_organizations;  // as the author knows their keys
 };
 
 struct CarriedApproval {
@@ -248,7 +258,7 @@ struct SizeRecord {
 using Record =
     std::variant<SnapshotRecord, DropRecord, ApprovalRecord, RevocationRecord, BatchRecord, OutputRecord,
                  TerminationRecord, OverflowRecord, DeliveryRecord, CompactionRecord, PolicyRecord,
-                 CarryOverRecord, PurgeRecord, SizeRecord, BatchAliasRecord, DepartureRecord>;
+                 CarryOverRecord, PurgeRecord, SizeRecord, BatchAliasRecord, DepartureRecord, ReceiptRecord>;
 
 // Versioned JSON text with a fresh nonce, so that two equal records are distinct statements.
 std::string SerializeRecord(const Record& record);

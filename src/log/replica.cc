@@ -72,6 +72,14 @@ std::string LogReplica::AppendEntries(const AppendRequest& request) {
   return SignPosition(context_.identity, request.epoch, last);
 }
 
+std::string LogReplica::CertifyPosition(uint64_t epoch, const LogPosition& position) const {
+  const std::scoped_lock lock(mutex_);
+  if (position.index > store_.GetMetadata().certificate.position.index ||
+      store_.FindPosition(position.index) != position)
+    throw EnvironmentError(fmt::format("log entry {} is not committed here", position.index));
+  return SignPosition(context_.identity, epoch, position);
+}
+
 bool LogReplica::HasReconciled() const {
   const std::scoped_lock lock(mutex_);
   return has_reconciled_;

@@ -22,6 +22,8 @@ class LogReplica {
   ReplicaSummary PromiseEpoch(const PromiseRequest& request);
   // Returns this party's signature of the last position if request.is_complete, else an empty string.
   std::string AppendEntries(const AppendRequest& request);
+  // This party's signature of `position`, which must be committed here.
+  std::string CertifyPosition(uint64_t epoch, const LogPosition& position) const;
   // Whether this incarnation has received the whole log of an epoch.
   bool HasReconciled() const;
 

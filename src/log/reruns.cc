@@ -29,6 +29,14 @@ const LoggedBatch& GetLastAttempt(const LogState& state, const LoggedBatch& orig
   return state.GetBatches().at(original.record->batch_id);
 }
 
+bool CanRerunUnderReplacedPolicy(const LogState& state, const std::string& original_id,
+                                 const std::string& policy_hash) {
+  if (!state.GetUnreceivedBatchIds().contains(original_id)) return false;
+  const LoggedBatch& original = state.GetBatches().at(original_id);
+  return original.record->policy_hash == policy_hash &&
+         !state.GetPolicyChanges().HasOtherActivation(policy_hash, original.log_index);
+}
+
 std::optional<std::string> FindRerunObjection(const LogState& state, const BatchRecord& rerun, size_t query) {
   const BatchRecord& original = *state.GetBatches().at(rerun.rerun_of).record;
   const BatchQuery& run = rerun.queries.at(query);

@@ -19,6 +19,11 @@ inline constexpr std::string_view kRerunIdPrefix = "rerun-of-entry-";
 // The attempt of `original` that holds the outcome of `query`.
 const LoggedBatch& GetLastAttempt(const LogState& state, const LoggedBatch& original, size_t query);
 
+// Whether the batch `original_id` may run again under `policy_hash` although that is replaced: it is the
+// batch's own policy, and every organization is still waiting under it for the recipient's receipts.
+bool CanRerunUnderReplacedPolicy(const LogState& state, const std::string& original_id,
+                                 const std::string& policy_hash);
+
 // Why the log does not let the query with index `query` run in `rerun`; std::nullopt if it does.
 std::optional<std::string> FindRerunObjection(const LogState& state, const BatchRecord& rerun, size_t query);
 

@@ -63,7 +63,7 @@ uint64_t Sequencer::GetCommittedIndex() {
   return certificate_->position.index;
 }
 
-FollowResponse Sequencer::ReadCommitted(const FollowRequest& request) {
+FollowResponse Sequencer::ReadCommitted(const FollowRequest& request, uint64_t last_index) {
   FollowResponse response;
   {
     std::unique_lock lock(mutex_);
@@ -82,7 +82,23 @@ FollowResponse Sequencer::ReadCommitted(const FollowRequest& request) {
         "the sequencer's log lacks the follower's entry {}: restore a computing party's log from a backup",
         request.known.index));
   }
-  response.entries = replica_.ReadEntries(request.known.index + 1, committed_index);
+  response.entries = replica_.ReadEntries(request.known.index + 1, std::min(committed_index, last_index));
+  return response;
+}
+
+FollowResponse Sequencer::ReadPrefix(const FollowRequest& request, uint64_t last_index) {
+  const bool is_complete = request.known.index >= last_index;
+  if (is_complete && request.is_long_poll)
+    SleepFor(context_.timeouts.poll_interval, stop_source_.get_token());
+  FollowResponse response = ReadCommitted({.known = request.known, .is_long_poll = false}, last_index);
+  response.has_left = true;
+  response.certificate = {response.certificate.epoch,
+                          is_complete ? request.known : replica_.FindPosition(last_index).value()};
+  if (is_complete) return response;  // a follower verifies only the certificate of new entries
+  response.certificate.signatures = MapParties([&](size_t party) -> std::string {
+    return context_.call(context_.parties[party], kCertifyPosition, response.certificate,
+                         context_.timeouts.call_timeout, stop_source_.get_token());
+  });
   return response;
 }
 

@@ -29,9 +29,11 @@ class Sequencer {
   // Blocks until `statement` is committed, and returns an index at or after its entry. Statements that arrive
   // during one round trip commit together in the next. After an EnvironmentError it may still commit.
   uint64_t CommitStatement(Statement statement);
-  // Both throw EnvironmentError until the first reconciliation is complete.
+  // These three throw EnvironmentError until the first reconciliation is complete.
   uint64_t GetCommittedIndex();
-  FollowResponse ReadCommitted(const FollowRequest& request);
+  FollowResponse ReadCommitted(const FollowRequest& request, uint64_t last_index = UINT64_MAX);
+  // For a former member: the entries up to the committed `last_index`, under a certificate of their own.
+  FollowResponse ReadPrefix(const FollowRequest& request, uint64_t last_index);
   // Fails all blocked and later calls.
   void Stop();
 

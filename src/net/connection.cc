@@ -53,6 +53,22 @@ ConnectionContext::ConnectionContext(TransportOptions transport_options)
       gate(ledger),
       dispatcher(GetOrganization()) {}
 
+Peer ConnectionContext::VerifyPeer(std::string_view der_certificate, TlsStream::Side side) {
+  try {
+    return options.trust_store.VerifyCertificate(der_certificate);
+  } catch (const UserError&) {
+    const std::lock_guard lock(former_members_mutex);
+    if (side == TlsStream::Side::kClient || !former_members) throw;
+    try {
+      if (Peer peer = former_members->VerifyCertificate(der_certificate); peer.role == Role::kCoordinator)
+        return peer;
+    } catch (const UserError& error) {
+      spdlog::debug("event=former_member_not_verified cause={:?}", error.what());
+    }
+    throw;
+  }
+}
+
 Connection::Connection(std::shared_ptr<ConnectionContext> context, asio::ip::tcp::socket socket)
     : context_(std::move(context)),
       socket_(std::move(socket)),
@@ -157,7 +173,7 @@ asio::awaitable<Peer> Connection::Authenticate(TlsStream::Side side) {
   stream_.emplace(*context_->tls_context, socket_, side);
   const std::string certificate = co_await stream_->PerformHandshake();
   // OpenSSL accepts any pinned CA; the issuer must also be the CA of the organization that the subject names.
-  co_return context_->options.trust_store.VerifyCertificate(certificate);
+  co_return context_->VerifyPeer(certificate, side);
 }
 
 void Connection::StartTransfer(Peer peer) {
@@ -309,6 +325,9 @@ void Connection::HandleRequest(const FramePrefix& prefix, const std::string& typ
   std::optional<Responder> responder;
   try {
     const Dispatcher::Registration& registration = context_->dispatcher.AuthorizeRequest(*peer_, type_name);
+    if (!registration.type.allows_former_members &&
+        !context_->options.trust_store.GetCaCertificates().contains(peer_->organization))
+      throw UserError(fmt::format("permission denied: {} has left the federation", peer_->organization));
     responder = MakeResponder(prefix, registration.type);
     registration.handler(Request{*peer_, std::move(message.header), std::move(message.payload)}, *responder);
   } catch (...) {

@@ -24,12 +24,16 @@ struct ConnectionContext {
   explicit ConnectionContext(TransportOptions transport_options);
 
   const std::string& GetOrganization() const { return options.identity.GetPeer().organization; }
+  // As TrustStore::VerifyCertificate. An accepted connection may also be from a former member's coordinator.
+  Peer VerifyPeer(std::string_view der_certificate, TlsStream::Side side);
 
   const TransportOptions options;
   const TlsContextPtr tls_context;
   EgressLedger ledger;
   EgressGate gate;
   Dispatcher dispatcher;
+  std::mutex former_members_mutex;
+  std::optional<TrustStore> former_members;
   asio::io_context io_context;
 };
 

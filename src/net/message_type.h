@@ -45,6 +45,8 @@ struct MessageType {
   bool has_public_errors = false;
   // Responses may be large. Such calls, and all large requests, avoid the connection for small messages.
   bool has_bulk_response = false;
+  // Also the organizations of Transport::SetFormerMembers may send it.
+  bool allows_former_members = false;
 };
 
 }  // namespace tercet

@@ -27,6 +27,13 @@ void BlockBrokenPipeSignal() {
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
 
+void AddAuthorities(SSL_CTX& context, const TrustStore& trust_store) {
+  for (const auto& [organization, pem] : trust_store.GetCaCertificates()) {
+    CheckOpenSsl(X509_STORE_add_cert(SSL_CTX_get_cert_store(&context), ParsePemCertificate(pem).get()),
+                 "X509_STORE_add_cert");
+  }
+}
+
 TlsContextPtr CreateTlsContext(const Identity& identity, const TrustStore& trust_store) {
   TlsContextPtr owner(SSL_CTX_new(TLS_method()));
   SSL_CTX* context = owner.get();
@@ -37,10 +44,7 @@ TlsContextPtr CreateTlsContext(const Identity& identity, const TrustStore& trust
                    SSL_CTX_use_certificate(context, ParsePemCertificate(credentials.certificate).get()) &&
                    SSL_CTX_use_PrivateKey(context, ParsePemPrivateKey(credentials.private_key).get()),
                "configuring TLS");
-  for (const auto& [organization, pem] : trust_store.GetCaCertificates()) {
-    CheckOpenSsl(X509_STORE_add_cert(SSL_CTX_get_cert_store(context), ParsePemCertificate(pem).get()),
-                 "X509_STORE_add_cert");
-  }
+  AddAuthorities(*context, trust_store);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_verify_depth(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);

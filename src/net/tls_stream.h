@@ -24,6 +24,8 @@ void BlockBrokenPipeSignal();
 
 // Presents `identity`, and requires a currently valid certificate from a CA of `trust_store`.
 TlsContextPtr CreateTlsContext(const Identity& identity, const TrustStore& trust_store);
+// Later handshakes also accept the CAs of `trust_store`. Thread-safe.
+void AddAuthorities(SSL_CTX& context, const TrustStore& trust_store);
 
 // One read and one write may be in progress at a time, on the socket's strand, on threads that block
 // SIGPIPE. A failure throws EnvironmentError or std::system_error. Closing the socket aborts both.

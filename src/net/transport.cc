@@ -197,6 +197,13 @@ void Transport::RegisterAsyncHandler(const MessageType& type, AsyncHandler handl
   implementation_->GetContext().dispatcher.RegisterAsyncHandler(type, std::move(handler));
 }
 
+void Transport::SetFormerMembers(TrustStore trust_store) {
+  ConnectionContext& context = implementation_->GetContext();
+  AddAuthorities(*context.tls_context, trust_store);
+  const std::lock_guard lock(context.former_members_mutex);
+  context.former_members = std::move(trust_store);
+}
+
 void Transport::StartServing() { implementation_->StartServing(); }
 
 void Transport::Stop() { implementation_->Stop(); }

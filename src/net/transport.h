@@ -83,6 +83,9 @@ class Transport {
   // is the handler's. Its exception goes to the caller. A type without a handler gives an EnvironmentError.
   void RegisterHandler(const MessageType& type, Handler handler);
   void RegisterAsyncHandler(const MessageType& type, AsyncHandler handler);
+  // Replaces the organizations outside the trust store whose coordinators may connect. They can send only the
+  // types with `allows_former_members`, and are never dialed.
+  void SetFormerMembers(TrustStore trust_store);
   // Starts accepting connections. Register the handlers first.
   void StartServing();
   // Closes all connections, fails pending and later calls, and waits for running handlers and callbacks. Wake

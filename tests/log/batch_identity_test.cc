@@ -69,6 +69,55 @@ class BatchIdentityTest : public testing::Test {
   LogState state_{kLogParties};
 };
 
+// The outputs of the partitioned batch `night` are committed.
+class ReceiptTest : public BatchIdentityTest {
+ protected:
+  ReceiptTest() {
+    BatchRecord batch = MakeBatch("night");
+    batch.is_partitioned = true;
+    ApplyRecord("office", batch);
+    CommitOutputs("night");
+  }
+
+  void AdoptNextPolicy() {
+    for (const std::string& party : kLogParties)
+      ApplyRecord(party,
+                  PolicyRecord{"change", "policy", {"next"}, {kLogParties.begin(), kLogParties.end()}});
+  }
+  CarryOverRecord MakeCarryOver() const {
+    return {.policy_hash = "next", .file_policy_hash = "policy", .base_index = state_.GetIndex()};
+  }
+};
+
+TEST_F(ReceiptTest, PruningWaitsForTheRecipientsLastReceipt) {
+  const DropRecord pruning{.snapshot_id = "first", .is_pruning = true};
+  EXPECT_EQ(ApplyRecord("office", ReceiptRecord{"night", 0}), kApplied);
+  EXPECT_THAT(ApplyRecord("bank1", ReceiptRecord{"night", 1}), HasSubstr("only the recipient"));
+  EXPECT_THAT(ApplyRecord("bank1", pruning), HasSubstr("pinned"));
+  EXPECT_EQ(ApplyRecord("office", ReceiptRecord{"night", 1}), kApplied);
+  EXPECT_EQ(ApplyRecord("bank1", pruning), kApplied);
+}
+
+TEST_F(ReceiptTest, ADropDoesNotWaitForAReceipt) {
+  EXPECT_EQ(ApplyRecord("bank1", DropRecord{"first"}), kApplied);
+}
+
+TEST_F(ReceiptTest, ARerunUnderTheReplacedPolicyRejectsAConcurrentCarryOver) {
+  AdoptNextPolicy();
+  const CarryOverRecord carry_over = MakeCarryOver();
+  EXPECT_THAT(ApplyRecord("office", MakeBatch("day")), HasSubstr("replaced"));
+  EXPECT_EQ(ApplyRecord("office", MakeRerun()), kApplied);
+  EXPECT_THAT(ApplyRecord("bank1", carry_over), HasSubstr("runs again"));
+  CommitOutputs("rerun-of-entry-3");
+  EXPECT_EQ(ApplyRecord("bank1", MakeCarryOver()), kApplied);
+}
+
+TEST_F(ReceiptTest, ACarryOverRejectsALaterRerunUnderTheReplacedPolicy) {
+  AdoptNextPolicy();
+  EXPECT_EQ(ApplyRecord("bank1", MakeCarryOver()), kApplied);
+  EXPECT_THAT(ApplyRecord("office", MakeRerun()), HasSubstr("replaced"));
+}
+
 TEST_F(BatchIdentityTest, EachBatchOfASharedIdHasANameAtEveryOrganization) {
   ApplyRecord("bank1", MakeBatch("night"));
   for (const std::string name : {"office", "bank2"}) ApplyRecord(name, MakeBatch("night@" + name));

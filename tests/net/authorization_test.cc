@@ -55,6 +55,30 @@ TEST_F(AuthorizationTest, OtherOrganizationsSendOnlyExternalTypesAndOnlyFromNode
   EXPECT_FALSE(IsPermitted("bank", Role::kOwner, kExternal));
 }
 
+TEST_F(AuthorizationTest, AFormerMemberSendsOnlyMarkedTypesAndOnlyFromItsCoordinator) {
+  constexpr MessageType kForMembers{
+      .name = "members", .sender_roles = {Role::kCoordinator}, .request_class = EgressClass::kControl};
+  constexpr MessageType kForAll{.name = "all",
+                                .sender_roles = {Role::kCoordinator, Role::kWorker},
+                                .request_class = EgressClass::kControl,
+                                .allows_former_members = true};
+  const auto select_authority = [&](const std::string& name) {
+    return TrustStore(
+        std::map<std::string, std::string>{{name, network_.GetTrustStore().GetCaCertificates().at(name)}});
+  };
+  TransportOptions options = network_.MakeOptions("office", Role::kCoordinator, "server");
+  options.trust_store = select_authority("office");
+  server_ = std::make_unique<Transport>(std::move(options));
+  for (const MessageType& type : {kForMembers, kForAll})
+    server_->RegisterHandler(type, [](const Request&) { return Message(); });
+  server_->StartServing();
+  EXPECT_THROW(IsPermitted("bank", Role::kCoordinator, kForAll), EnvironmentError);
+  server_->SetFormerMembers(select_authority("bank"));
+  EXPECT_TRUE(IsPermitted("bank", Role::kCoordinator, kForAll));
+  EXPECT_FALSE(IsPermitted("bank", Role::kCoordinator, kForMembers));
+  EXPECT_THROW(IsPermitted("bank", Role::kWorker, kForAll), EnvironmentError);
+}
+
 TEST_F(AuthorizationTest, NamesAnUnhandledType) {
   EXPECT_THAT([&] { IsPermitted("office", Role::kWorker, {.name = "absent", .sender_roles = {}}); },
               ThrowsMessage<EnvironmentError>(HasSubstr("does not handle absent")));

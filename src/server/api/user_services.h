@@ -24,7 +24,8 @@ struct UserServices {
   std::function<BatchStatus(const std::string& batch_id)> cancel_batch;
   std::function<PackedRows(const std::string& batch_id, const std::string& query_name)> fetch_answer;
   std::function<std::vector<SnapshotInfo>()> list_snapshots;
-  std::function<Catalog(const SnapshotVersions&)> load_catalog;
+  // Waits only for the carry-overs of the tables that the query reads.
+  std::function<Catalog(const SnapshotVersions&, const QueryText&)> load_catalog;
   // See MatchApprovedQuery.
   std::function<BatchRequest(const BatchRequest&)> match_approved_query;
 };

@@ -90,6 +90,9 @@ bool PlanQueries(const CoordinatorContext& context, BatchRecord& batch) {
   if (planned_queries.empty()) return true;
   const std::shared_ptr<const BatchPlan> plan = CompileWithFederation(context, batch);
   batch.plan_hash = plan->hash;
+  batch.is_partitioned =
+      !plan->owner_groupings.empty() ||
+      std::ranges::any_of(plan->program.stages, [](const Stage& stage) { return stage.partition_count > 1; });
   for (size_t index = 0; index < planned_queries.size(); ++index) {
     const QueryPlan& query_plan = plan->queries.at(index);
     BatchQuery& query = batch.queries[planned_queries[index]];
@@ -335,11 +338,15 @@ void ServeBatchAnnouncements(const CoordinatorContext& context) {
 
 void RerunQueries(const CoordinatorContext& context, const LoggedBatch& original,
                   const std::set<size_t>& queries) {
-  CheckPolicyIsCurrent(context);
-  std::vector<QueryText> texts;
-  texts.reserve(queries.size());
-  for (const size_t query : queries) texts.push_back({.sql = original.record->queries.at(query).sql});
-  CheckCarryOvers(context, original.record->absent_owners, texts);
+  if (!context.log.ReadState([&](const LogState& state) {
+        return CanRerunUnderReplacedPolicy(state, original.record->batch_id, context.federation.policy_hash);
+      })) {
+    CheckPolicyIsCurrent(context);
+    std::vector<QueryText> texts;
+    texts.reserve(queries.size());
+    for (const size_t query : queries) texts.push_back({.sql = original.record->queries.at(query).sql});
+    CheckCarryOvers(context, original.record->absent_owners, texts);
+  }
   BatchRecord rerun = MakeRerunRecord(context, original, queries);
   try {
     RefuseObjectedQueries(context, rerun);
@@ -369,6 +376,8 @@ Admission AdmitBatch(const CoordinatorContext& context, const BatchRequest& user
     std::string logged_id;
     if (std::optional<Admission> admission = FindRepeatedBatch(context, request, request_hash, logged_id))
       return std::move(*admission);
+    if (context.log.HasLeft())
+      throw UserError(context.organization + " has left the federation, and can only fetch its answers");
     CheckPolicyIsCurrent(context);
     CheckCarryOvers(context, request.absent_owners, request.queries, request.arguments);
     BatchRecord record = MakeBatchRecord(context, request, request_hash);

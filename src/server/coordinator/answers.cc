@@ -43,6 +43,15 @@ std::optional<LoggedBatch> FindFormat2Rerun(const CoordinatorContext& context, c
   return rerun && rerun->record->rerun_of.empty() ? rerun : std::nullopt;
 }
 
+void LogReceipt(const CoordinatorContext& context, const LoggedBatch& batch, size_t query) {
+  if (!batch.AwaitsReceipt(query)) return;
+  try {
+    context.log.CommitRecord(ReceiptRecord{batch.record->batch_id, query}, kLogTimeout);
+  } catch (const UserError& error) {
+    spdlog::debug("event=receipt_not_logged cause={:?}", error.what());  // this organization has left
+  }
+}
+
 }  // namespace
 
 Answers::Answers(const CoordinatorContext& context)
@@ -93,12 +102,16 @@ void Answers::StoreOutcome(const LoggedBatch& batch, size_t query) {
   std::optional<std::string> error;
   bool is_unreadable = false;
   try {
-    const std::optional<PackedAnswer> answer = LoadAnswer(batch, query, is_unreadable);
-    if (!answer) return;
-    error = answer->error;
-    if (error) StoreFailure(MakeKey(batch, query), *error);
-  } catch (const UserError& loss) {
-    error = loss.what();
+    try {
+      const std::optional<PackedAnswer> answer = LoadAnswer(batch, query, is_unreadable);
+      if (!answer) return;
+      error = answer->error;
+      if (error) StoreFailure(MakeKey(batch, query), *error);
+    } catch (const UserError& loss) {
+      error = loss.what();
+    }
+    // Before the outcome shows, so that a prune that follows it finds the inputs unpinned.
+    LogReceipt(context_, batch, query);
   } catch (const std::exception& failure) {
     const std::scoped_lock lock(mutex_);
     stall_reason_ = fmt::format("the release of {} ({})", batch.record->queries[query].name, failure.what());
@@ -179,14 +192,17 @@ std::optional<PackedAnswer> Answers::OpenOutput(const LoggedBatch& batch, size_t
   const Answer opened = DecodeAnswer(columns, output);
   PackedAnswer answer{opened.error, opened.rows};
   if (!HasPartitionOverflow(output)) return answer;
-  if (!context_.log.ReadState(
-          [&](const LogState& state) { return state.IsHashSeedRetired(batch.record->hash_seed); })) {
+  const bool has_left = context_.log.HasLeft();
+  if (!has_left && !context_.log.ReadState([&](const LogState& state) {
+        return state.IsHashSeedRetired(batch.record->hash_seed);
+      })) {
     context_.log.CommitRecord(OverflowRecord{batch.record->batch_id}, kLogTimeout);
   }
   if (!batch.original_id.empty()) return answer;
   const std::optional<LoggedBatch> rerun = FindFormat2Rerun(context_, batch);
-  // Without a rerun, the overflow was the outcome that an earlier release reported.
-  if (!rerun && batch.format < 3) return answer;
+  // Without a rerun, the overflow was the outcome that an earlier release reported. A former member can log
+  // none.
+  if (!rerun && (batch.format < 3 || has_left)) return answer;
   if (!rerun) {
     const std::scoped_lock lock(mutex_);
     overflowed_queries_[batch.record->batch_id].insert(query);

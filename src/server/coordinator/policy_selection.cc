@@ -4,10 +4,12 @@
 
 #include <algorithm>
 
+#include "log/reruns.h"
+
 namespace tercet {
 namespace {
 
-// From the commit of an output, for a recipient that leaves. It may be gone for good, so the wait is limited.
+// From the commit of an output, for its recipient. That may be gone for good, so the wait is limited.
 constexpr int64_t kRunningBatchDeliverySeconds = 120;
 constexpr int64_t kFinishedBatchDeliverySeconds = 5;  // if the commit preceded the adoption
 
@@ -82,6 +84,12 @@ std::optional<std::string> FindRemainingWork(const LogState& state, const std::s
         IsAnswerInTransit(*batch, adoptions.back(), unix_time))
       return fmt::format("{}, which leaves, to store the answers of batch {}", recipient,
                          batch->record->batch_id);
+  }
+  for (const std::string& batch_id : state.GetUnreceivedBatchIds()) {
+    const LoggedBatch& batch = state.GetBatches().at(batch_id);
+    if (unix_time < batch.finish_time + kRunningBatchDeliverySeconds &&
+        CanRerunUnderReplacedPolicy(state, batch_id, policy_hash))
+      return fmt::format("{} to store the answers of batch {}", batch.record->recipient, batch_id);
   }
   return std::nullopt;
 }

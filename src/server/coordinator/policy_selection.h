@@ -20,7 +20,7 @@ std::vector<const PolicyDocument*> ListSelectedPolicies(const PolicyChanges& cha
                                                         const PolicyDocument& running);
 
 // What must end before `organization` leaves the policy `policy_hash`, if anything: its unfinished batches,
-// and for a limited time the delivery of their answers to a recipient that has left.
+// and for a limited time the delivery of their answers to a recipient that has left or may need a rerun.
 std::optional<std::string> FindRemainingWork(const LogState& state, const std::string& organization,
                                              const std::string& policy_hash, int64_t unix_time);
 

@@ -45,7 +45,8 @@ PolicyService::PolicyService(const CoordinatorContext& context, const Answers& a
     : context_(context),
       answers_(answers),
       source_(std::move(source)),
-      running_(MakePolicyDocument(context.federation)) {
+      running_(MakePolicyDocument(context.federation)),
+      former_recipients_(context, source_) {
   ServeEarlierPolicies(context_);
 }
 
@@ -88,6 +89,8 @@ void PolicyService::FollowAdoptions() {
     source_.request_restart(*due);
     throw EnvironmentError("the coordinator is restarting with the new policy");
   }
+  if (context_.log.HasLeft()) return;
+  former_recipients_.UpdateAccess();
   if (context_.log.ReadState(
           [&](const LogState& state) { return state.GetPolicyChanges().HasLeft(context_.organization); }))
     ConfirmDeparture();
@@ -237,6 +240,9 @@ PolicyRecord PolicyService::MakeRecord(const PolicyDocument& document) const {
     current_keys.retired_ca_certificates.clear();
     text += nlohmann::json(current_keys).dump();
   }
+  for (const auto& [name, organization] : current.organizations) {
+    if (!next.organizations.contains(name)) record.leaving_organizations[name] = organization;
+  }
   record.change_id = ComputeSha256Hex(text);
   return record;
 }
@@ -287,9 +293,12 @@ std::vector<Diagnosis> PolicyService::DiagnosePolicies() const {
   }
   const std::scoped_lock lock(mutex_);
   context_.log.ReadState([&](const LogState& state) {
+    const SnapshotVersions latest_versions = state.GetLatestVersions(running_.policy_hash);
     for (const uint64_t version : unjudged_versions_) {
       const LoggedSnapshot& snapshot = state.GetSnapshots().at(version);
-      if (snapshot.is_dropped || !state.ListSuccessors(version).empty()) continue;
+      if (snapshot.is_dropped || !state.ListSuccessors(version).empty() ||
+          FindVersion(latest_versions, snapshot.record->table, snapshot.owner))
+        continue;
       diagnoses.push_back(
           {"earlier policy", false,
            fmt::format("no coordinator has the policy of snapshot {} of {}; add the table again", version,

@@ -10,6 +10,7 @@
 #include "server/coordinator/answers.h"
 #include "server/coordinator/carry_over.h"
 #include "server/coordinator/context.h"
+#include "server/coordinator/former_recipients.h"
 #include "server/storage/policy_store.h"
 
 namespace tercet {
@@ -56,6 +57,7 @@ class PolicyService {
   const Answers& answers_;
   const PolicySource source_;
   const PolicyDocument running_;
+  FormerRecipients former_recipients_;
   std::string judged_state_;                                         // what the last carry-over depended on
   std::optional<std::chrono::steady_clock::time_point> retry_time_;  // if it was incomplete
   std::atomic<bool> has_unconfirmed_withdrawal_ = false;

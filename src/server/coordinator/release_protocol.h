@@ -42,7 +42,8 @@ inline constexpr Method<OutputRequest, SharedOutput> kReleaseOutput{
      .request_class = EgressClass::kControl,
      .response_class = EgressClass::kOutputShares,
      .has_public_errors = true,
-     .has_bulk_response = true}};
+     .has_bulk_response = true,
+     .allows_former_members = true}};
 
 // Between computing parties, for the one component that both held. UserError means that the callee lacks it
 // too.

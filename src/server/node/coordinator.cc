@@ -126,7 +126,11 @@ class Coordinator : public Node {
   void ServeCoordinators() {
     for (const MessageType& type : kLogMessageTypes) {
       transport_.RegisterHandler(type, [this, &type](const Request& request) {
-        return EncodeBody(log_.HandleRequest(request.peer.organization, type, DecodeBody(request.payload)));
+        const std::string& sender = request.peer.organization;
+        const nlohmann::json body = DecodeBody(request.payload);
+        return EncodeBody(federation_.organizations.contains(sender)
+                              ? log_.HandleRequest(sender, type, body)
+                              : log_.HandleFormerMemberRequest(sender, type, body));
       });
     }
     ServeBatchAnnouncements(context_);
@@ -249,8 +253,9 @@ class Coordinator : public Node {
           return answers_.FetchAnswer({batch_id, query_name});
         }),
         .list_snapshots = require_readiness([this] { return ListSnapshots(context_); }),
-        .load_catalog = require_readiness([this](const SnapshotVersions& versions) {
-          return MakeCatalog(federation_, LoadUserCatalog(context_, {federation_.policy_hash, versions}));
+        .load_catalog = require_readiness([this](const SnapshotVersions& versions, const QueryText& query) {
+          return MakeCatalog(federation_,
+                             LoadUserCatalog(context_, {federation_.policy_hash, versions, {query}}));
         }),
         .match_approved_query = require_readiness(
             [this](const BatchRequest& request) { return MatchApprovedQuery(context_, request); })};
@@ -294,6 +299,7 @@ class Coordinator : public Node {
 
   void StartLoops(const NodeOptions& options) {
     loops_.StartLoop("the update of batches", false, kLoopInterval, [this] {
+      if (log_.HasLeft()) return;  // its prefix of the log may end inside the batches of others
       // Workers that are known by then compile a resumed batch together with this coordinator.
       if (!std::exchange(has_updated_batches_, true) &&
           log_.ReadState([](const LogState& state) { return !state.GetUnfinishedBatchIds().empty(); }))
@@ -311,8 +317,9 @@ class Coordinator : public Node {
       output_shares_.RemovePurgedOutputs();
     });
     if (federation_.size_disclosure == SizeDisclosure::kApprovedQueries)
-      loops_.StartLoop("the publication of size bounds", false, kLoopInterval,
-                       [this] { size_publisher_.PublishBounds(); });
+      loops_.StartLoop("the publication of size bounds", false, kLoopInterval, [this] {
+        if (!log_.HasLeft()) size_publisher_.PublishBounds();
+      });
     loops_.StartLoop("the repair of snapshots", false, milliseconds(0),
                      [this, interval = options.repair_interval] {
                        if (SleepFor(interval, context_.stop_token)) replicas_.RepairReplicas();

@@ -101,7 +101,8 @@ PackedRows BatchRunner::FetchAnswer(const std::string& batch_id, const std::stri
 
 std::string BatchRunner::ExplainQuery(const std::string& sql, bool is_json) {
   const SnapshotVersions versions = ResolvePinnedVersions();
-  return ExplainIsolatedQuery(RetryCall([&] { return services_.load_catalog(versions); }), {kQueryName, sql},
+  const QueryText query{kQueryName, sql};
+  return ExplainIsolatedQuery(RetryCall([&] { return services_.load_catalog(versions, query); }), query,
                               IsRecipient() ? services_.organization : "", is_json);
 }
 
