@@ -1,4 +1,5 @@
 // Reports on a large table and a register must share rows per key, and not per row of the table.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "compiler/compiler.h"
@@ -26,6 +27,33 @@ TEST(SharedRowsTest, OwnersPreaggregateSelectionsAndMixedProducts) {
         "stddev(days_past_due - length(parent_id))", "sum(power(days_past_due - length(parent_id), 2))",
         "stddev(interest_rate / length(parent_id))", "corr(interest_rate, ln(1 + length(parent_id)))"})
     EXPECT_LE(CountSharedRows(call), 2 * key_count) << call;
+}
+
+TEST(SharedRowsTest, OwnersGroupByAGuardedDistinctArgument) {
+  EXPECT_LE(CountSharedRows("count(DISTINCT CASE WHEN outstanding_amount > 100 THEN "
+                            "try_cast(loans.counterparty_id AS BIGINT) + 1 END)"),
+            4 * CountSharedRows("count(*)"));
+}
+
+TEST(SharedRowsTest, OwnersPreaggregateBesideARepeatedFloatingPointTotal) {
+  const std::string sql =
+      "WITH w AS (SELECT sum(outstanding_amount / 1000) OVER (PARTITION BY currency) total FROM loans) "
+      "SELECT count(*) FROM w WHERE total = (SELECT max(total) FROM w)";
+  const QueryPlan plan =
+      CompileBatch(MakeLargeCatalog(), {{"query", sql}}, {.recipient = "office"}).queries.front();
+  EXPECT_EQ(plan.refusal, std::nullopt);
+  EXPECT_LE(plan.cost.shared_rows, 1000);
+}
+
+TEST(SharedRowsTest, ARepeatedFloatingPointAggregateIsJoinedWithoutASort) {
+  const std::string sql =
+      "WITH e AS (SELECT counterparty_id, sum(outstanding_amount / 1000) total FROM loans GROUP BY 1) "
+      "SELECT sector, count(*) FROM e JOIN counterparties USING (counterparty_id) "
+      "WHERE total > (SELECT avg(total) FROM e) GROUP BY 1";
+  const QueryPlan plan =
+      CompileBatch(MakeLargeCatalog(), {{"query", sql}}, {.recipient = "office"}).queries.front();
+  EXPECT_EQ(plan.refusal, std::nullopt);
+  EXPECT_THAT(plan.steps, ::testing::Contains(::testing::ContainsRegex("join on the .* key index")));
 }
 
 TEST(SharedRowsTest, OwnersKeepTheirFirstRowsBelowALookup) {

@@ -45,7 +45,22 @@ class OwnerStatementsTest : public ::testing::Test {
   }
 
   std::vector<SqlResult> RunQueries(const std::vector<std::string>& queries) {
-    return RunSqlBatch(federation_, federation_.GetCatalog(), queries, {});
+    Catalog catalog = federation_.GetCatalog();
+    for (auto& [table, manifests] : catalog.manifests) {
+      for (auto& [owner, manifest] : manifests)
+        manifest.row_bound = std::max(manifest.row_bound, min_row_bound_);
+    }
+    return RunSqlBatch(federation_, catalog, queries, {});
+  }
+
+  void ExpectErrors(const std::vector<std::string>& queries) {
+    const std::vector<SqlResult> results = RunQueries(queries);
+    for (size_t index = 0; index < queries.size(); ++index) {
+      SCOPED_TRACE(queries[index]);
+      EXPECT_THROW(reference_.QueryRows(queries[index]), DuckDbError);
+      EXPECT_EQ(results[index].refusal, std::nullopt);
+      EXPECT_NE(results[index].answer.error, std::nullopt);
+    }
   }
 
   void ExpectReferenceAnswers(const std::vector<std::string>& queries) {
@@ -61,6 +76,7 @@ class OwnerStatementsTest : public ::testing::Test {
 
   TestFederation federation_;
   DuckDbConnection reference_{DuckDbDatabase()};
+  uint64_t min_row_bound_ = 0;
 };
 
 TEST_F(OwnerStatementsTest, AnInnerFilterGuardsAnOuterOne) {
@@ -91,6 +107,52 @@ TEST_F(OwnerStatementsTest, ACorrelationGuardsTheOperatorsAboveIt) {
         "u.amount::TINYINT)) FROM r")});
 }
 
+TEST_F(OwnerStatementsTest, ALargeCorrelatedComparisonFailsOnlyInMatchedRows) {
+  min_row_bound_ = 2048;
+  std::vector<std::string> valid_queries;
+  std::vector<std::string> failing_queries;
+  for (const char* condition :
+       {"k < ALL (SELECT amount * 100 FROM t WHERE t.k = o.k)",
+        "k + 900 < ANY (SELECT amount * 100 FROM t WHERE t.k = o.k)",
+        "k * 500 IN (SELECT amount * 100 FROM t WHERE t.k = o.k)",
+        "k * 5 NOT IN (SELECT nullif(amount, 8)::TINYINT FROM t WHERE t.k = o.k)",
+        "k < ALL (SELECT amount * 100 FROM (FROM t QUALIFY x > min(x) OVER ()) u WHERE u.k = o.k)",
+        "EXISTS (FROM (FROM t WHERE t.k = o.k) WHERE amount * 100 > o.k + 900)",
+        "NOT EXISTS (FROM (FROM t WHERE t.k = o.k) WHERE amount * 100 > 900)",
+        "(SELECT count(*) FROM (FROM t WHERE t.k = o.k) WHERE amount * 100 > 500) = 4"}) {
+    valid_queries.push_back(fmt::format("SELECT count(*) FROM r o WHERE {}", condition));
+    valid_queries.push_back(fmt::format("SELECT k, {} FROM r o", condition));
+    valid_queries.push_back(fmt::format("SELECT count(*) FROM (FROM t WHERE k < 3) o WHERE {}", condition));
+    failing_queries.push_back(fmt::format("SELECT count(*) FROM t o WHERE {}", condition));
+  }
+  ExpectReferenceAnswers(valid_queries);
+  ExpectErrors(failing_queries);
+  // DuckDB also evaluates the subquery for the outer rows that the first condition removes.
+  EXPECT_EQ(RunQueries({"SELECT count(*) FROM t o WHERE status = 'valid' AND k <= ALL (SELECT amount * 100 "
+                        "FROM t WHERE t.k = o.k)"})
+                .front()
+                .answer.rows.rows,
+            std::vector<SqlRow>{{BigInt(18)}});
+}
+
+TEST_F(OwnerStatementsTest, ACaseGuardsTheArgumentOfADistinctCall) {
+  std::vector<std::string> valid_queries;
+  std::vector<std::string> failing_queries;
+  for (const char* sql :
+       {"SELECT count(DISTINCT CASE WHEN k < {} THEN amount * 100 END) FROM t",
+        "SELECT status, sum(DISTINCT CASE WHEN k < {} THEN amount * 100 END) FILTER (k = 1) FROM t GROUP BY "
+        "1",
+        "SELECT count(DISTINCT CASE WHEN k < {} THEN amount * 100 END), count(DISTINCT k), max(x) FROM t",
+        "SELECT count(DISTINCT CASE WHEN bank + 1 < {} THEN bank * 2000000000 END) FROM t",
+        "SELECT avg(DISTINCT CASE WHEN coalesce(r.k, 3) < {} THEN amount * 100 END) FROM t LEFT JOIN r USING "
+        "(k)"}) {
+    valid_queries.push_back(fmt::format(fmt::runtime(sql), 3));
+    failing_queries.push_back(fmt::format(fmt::runtime(sql), 4));
+  }
+  ExpectReferenceAnswers(valid_queries);
+  ExpectErrors(failing_queries);
+}
+
 TEST_F(OwnerStatementsTest, CorrelatedComparisonsWithArithmeticStayLinear) {
   Catalog catalog = federation_.GetCatalog();
   for (auto& [table, manifests] : catalog.manifests) {
@@ -98,6 +160,7 @@ TEST_F(OwnerStatementsTest, CorrelatedComparisonsWithArithmeticStayLinear) {
   }
   std::vector<QueryText> queries;
   for (const char* condition : {"amount > ALL (SELECT amount * 2 FROM t u WHERE u.k = t.k)",
+                                "amount + 1 > ANY (SELECT amount * 2 FROM t u WHERE u.k = t.k)",
                                 "amount IN (SELECT amount * 2 FROM t u WHERE u.k = t.k)",
                                 "EXISTS (FROM t u WHERE u.k = t.k QUALIFY amount * 2 > max(amount) OVER ())"})
     queries.push_back({condition, fmt::format("SELECT count(*) FROM t WHERE {}", condition)});
@@ -145,6 +208,28 @@ TEST_F(OwnerStatementsTest, AReproducibleProductKeepsTheSignOfZero) {
   ExpectReferenceAnswers({"SELECT bank, 1 / product(-x) < 0 FROM t WHERE amount < 3 GROUP BY bank"});
 }
 
+TEST_F(OwnerStatementsTest, PatternsWithManyWildcardsAreAnswered) {
+  const std::string sql = "SELECT count(*) FROM t WHERE repeat(repeat(status, 1000), 100) ";
+  for (const SqlResult& result : RunQueries(
+           {sql + "LIKE repeat(repeat('%_', 1000), 50)", sql + "NOT ILIKE repeat('%' || status, 50) || 'z'"}))
+    EXPECT_EQ(result.answer.rows.rows, std::vector<SqlRow>{{BigInt(24)}});
+}
+
+TEST_F(OwnerStatementsTest, AQuadraticFunctionOfLongStringsFailsItsQuery) {
+  const std::string text = "repeat(repeat(status, 1000), 1000)";
+  std::vector<std::string> queries;
+  for (const char* condition : {"levenshtein({0}, {0} || 'z') > 1", "contains({0} || {0}, {0} || 'z')",
+                                "jaro_similarity({0}, upper({0})) > 0", "{0} || {0} LIKE '%' || {0} || 'z'",
+                                "regexp_matches({0}, left({0}, 50000) || 'z')",
+                                "damerau_levenshtein(left({0}, 40000), right({0}, 40000)) > 1"})
+    queries.push_back("SELECT count(*) FROM t WHERE " + fmt::format(fmt::runtime(condition), text));
+  const std::vector<SqlResult> results = RunQueries(queries);
+  for (size_t index = 0; index < results.size(); ++index)
+    EXPECT_THAT(results[index].answer.error.value_or(""), HasSubstr("limit")) << queries[index];
+  ExpectReferenceAnswers(
+      {"SELECT sum(damerau_levenshtein(repeat(status, 500), repeat('void', 500))) FROM t WHERE x = 0"});
+}
+
 TEST_F(OwnerStatementsTest, StringsBeyondTheMemoryLimitFailOnlyTheirQuery) {
   std::vector<std::string> queries = {"SELECT count(*) FROM t"};
   for (const char* text :
@@ -152,6 +237,7 @@ TEST_F(OwnerStatementsTest, StringsBeyondTheMemoryLimitFailOnlyTheirQuery) {
         "printf('%*d', amount, k)",
         "replace(repeat(repeat(status, 1000), 100), 'v', repeat(repeat(status, 1000), 100))"})
     queries.push_back(fmt::format("SELECT count(*) FROM t WHERE contains({}, 'z')", text));
+  queries.push_back("SELECT count(*) FROM t WHERE printf('{" + std::string(200'000, 'a') + "%d', k) <> ''");
   const std::vector<SqlResult> results = RunQueries(queries);
   EXPECT_EQ(results[0].answer.rows.rows, std::vector<SqlRow>{{BigInt(24)}});
   for (size_t index = 1; index < results.size(); ++index)

@@ -63,6 +63,34 @@ TEST_P(ReproducibleResultsTest, ReferencesToAFloatingPointAggregateAgree) {
   ExpectAnswers(expected);
 }
 
+TEST_P(ReproducibleResultsTest, ReferencesToAPartitionTotalAgree) {
+  std::vector<std::pair<std::string, SqlValue>> expected;
+  for (const char* source : {"t", "(SELECT k, p, sum(amount) amount FROM t GROUP BY k, p)",
+                             "(SELECT k, p, sum(amount) amount FROM t GROUP BY bank, k, p)"}) {
+    for (const char* select : {"w WHERE a IN (SELECT a FROM w WHERE p > 0)",
+                               "w JOIN (SELECT k, max(a) m FROM w GROUP BY k) USING (k) WHERE a = m"}) {
+      expected.emplace_back(
+          fmt::format("WITH w AS (SELECT k, p, sum(amount) OVER (PARTITION BY k) a FROM {}) "
+                      "SELECT count(DISTINCT k) FROM {}",
+                      source, select),
+          BigInt(kKeyCount));
+    }
+  }
+  ExpectAnswers(expected);
+}
+
+TEST_P(ReproducibleResultsTest, ReferencesAreJoinedOnTheKeyIndexOfTheEvaluatedCopy) {
+  const std::string totals = "WITH r AS (SELECT k, sum(amount) a FROM t GROUP BY k) SELECT count(*) FROM ";
+  ExpectAnswers(
+      {{totals + "r x JOIN r y USING (k) WHERE x.a = y.a", BigInt(kKeyCount)},
+       {totals + "r x FULL JOIN (FROM r WHERE k > 1) y USING (k) WHERE x.a IS DISTINCT FROM y.a", BigInt(2)},
+       {totals + "r x JOIN r y ON x.k = y.k + 1 WHERE x.a <> y.a", BigInt(kKeyCount - 1)},
+       {totals + "t JOIN r USING (k) WHERE a = (SELECT max(a) FROM r)", BigInt(2 * kRowCount / kKeyCount)},
+       {totals +
+            "(SELECT k FROM (FROM r UNION ALL FROM r) GROUP BY k HAVING min(a) = max(a) AND count(*) = 2)",
+        BigInt(kKeyCount)}});
+}
+
 TEST_P(ReproducibleResultsTest, RepeatedTextAgrees) {
   ExpectAnswers(
       {{"SELECT count(m) FROM (SELECT median(p) m FROM t WHERE id < 90 GROUP BY k HAVING sum(amount) IN "

@@ -4,6 +4,8 @@
 #include <ranges>
 
 #include "compiler/import/set_operations.h"
+#include "compiler/passes/deferred_errors.h"
+#include "compiler/passes/move_pair_filters.h"
 #include "plan/analysis/expression_bounds.h"
 #include "plan/analysis/overflow.h"
 #include "plan/expression_traits.h"
@@ -73,27 +75,6 @@ bool AddsErrors(const ExpressionPtr& expression, const PulledSubquery& input, Pl
   return CanRaiseError(expression, bounds, analyzer.GetDatabase());
 }
 
-// False if a conjunct of `predicate` could raise an error in a row that the pulled predicates remove: the
-// conjuncts of a join's condition have no order, and one that reads only one input moves into that.
-bool CanAddPredicate(const PlanPtr& outer, const PulledSubquery& subquery, const ExpressionPtr& predicate,
-                     PlanAnalyzer& analyzer) {
-  const auto is_secret = [&](const PlanPtr& plan) {
-    return !HasPlaceholder(plan) && analyzer.GetPlacement(plan).placement == Placement::kSecret;
-  };
-  return std::ranges::all_of(
-      SplitConjunction(Substitute(predicate, subquery.computed)), [&](const ExpressionPtr& conjunct) {
-        const ColumnUse use = GetColumnUse(conjunct, subquery.plan);
-        if (!use.reads_inner || !AddsErrors(conjunct, subquery, analyzer)) return true;
-        // A large secret join needs the plain comparison to bound its pairs, so its operands run on all rows.
-        return use.reads_outer &&
-               is_secret(
-                   MakeJoin(JoinType::kInner, outer, subquery.plan, MakeConjunction(subquery.predicates))) &&
-               !(is_secret(subquery.plan) && CanFail(conjunct)) &&
-               analyzer.GetRowBound(outer) >
-                   kMaxGuardedPairs / std::max<uint64_t>(analyzer.GetRowBound(subquery.plan), 1);
-      });
-}
-
 void AddPredicate(PulledSubquery& subquery, const ExpressionPtr& predicate) {
   std::vector<ExpressionPtr> uncorrelated;
   for (const ExpressionPtr& conjunct : SplitConjunction(Substitute(predicate, subquery.computed))) {
@@ -133,6 +114,32 @@ std::optional<KeyPredicates> SplitKeyPredicates(const PulledSubquery& subquery) 
   return result;
 }
 
+// Skips the joins and error tests of earlier subqueries, which add no values of the columns that
+// `expressions` read from `outer`, so that copies do not nest.
+PlanPtr FindDomainSource(const PlanPtr& outer, const std::vector<ExpressionPtr>& expressions) {
+  const auto* join = outer->GetIf<Join>();
+  const auto* filter = outer->GetIf<Filter>();
+  const bool keeps_left_rows = join != nullptr
+                                   ? join->type != JoinType::kInner && join->type != JoinType::kFull
+                                   : filter != nullptr && IsErrorGuard(filter->predicate) &&
+                                         IsConstant(filter->predicate->arguments.back(), 1);
+  if (!keeps_left_rows) return outer;
+  ColumnSet added_columns = GetColumns(outer);
+  for (const PlanColumn& column : outer->inputs[0]->columns) added_columns.erase(column.id);
+  return Intersects(added_columns, GetReferencedColumns(Project{expressions}))
+             ? outer
+             : FindDomainSource(outer->inputs[0], expressions);
+}
+
+// The filters of `domain` that may be evaluated on all rows of `outer`.
+std::vector<ExpressionPtr> ListDomainFilters(const CorrelationDomain& domain, const PlanPtr& outer) {
+  std::vector<ExpressionPtr> filters = domain.filters;
+  std::erase_if(filters, [&](const ExpressionPtr& filter) {
+    return !ReadsOnly(filter, GetColumns(outer)) || CanFail(filter);
+  });
+  return filters;
+}
+
 class PredicatePuller {
  public:
   using Result = std::optional<PulledSubquery>;
@@ -158,8 +165,7 @@ class PredicatePuller {
     Result input = PullNode(node->inputs[0]);
     if (!input || !CanSubstitute(GetExpressions(node->op), input->computed)) return std::nullopt;
     if (const auto* filter = node->GetIf<Filter>()) {
-      if (!CanAddPredicate(outer_, *input, filter->predicate, builder_.GetAnalyzer())) return std::nullopt;
-      AddPredicate(*input, filter->predicate);
+      if (!PullPredicate(*input, filter->predicate)) return std::nullopt;
       return input;
     }
     const Operator op = MapExpressions(
@@ -179,7 +185,90 @@ class PredicatePuller {
     return PullAggregate(std::get<Aggregate>(op), *node, input->plan, *keys);
   }
 
+  // Returns false if a conjunct of `predicate` would raise an error in a row that the pulled predicates
+  // remove: the conjuncts of a join's condition have no order, and one that reads only one input moves into
+  // that. A large secret join cannot afford the real domain, so its operands are guarded instead.
+  bool PullPredicate(PulledSubquery& subquery, const ExpressionPtr& predicate) {
+    PlanAnalyzer& analyzer = builder_.GetAnalyzer();
+    std::vector<ExpressionPtr> conjuncts = SplitConjunction(Substitute(predicate, subquery.computed));
+    FailingOperands operands;
+    for (ExpressionPtr& conjunct : conjuncts) {
+      const ColumnUse use = GetColumnUse(conjunct, subquery.plan);
+      if (!use.reads_inner || !AddsErrors(conjunct, subquery, analyzer)) continue;
+      if (!IsLargeSecretJoin(subquery)) return false;
+      conjunct = SuppressOperandErrors(conjunct, subquery, operands);
+      if (IsSecret(subquery.plan) && CanFail(conjunct)) return false;
+    }
+    if (!operands.cleartext_operands.empty()) RaiseErrorsOfMatchedRows(subquery, operands.cleartext_operands);
+    if (operands.has_secret_operand) RemoveUnmatchedRows(subquery);
+    AddPredicate(subquery, MakeConjunction(std::move(conjuncts)));
+    return true;
+  }
+
  private:
+  // Subexpressions that read only the subquery's rows and can raise an error.
+  struct FailingOperands {
+    std::vector<ExpressionPtr> cleartext_operands;
+    bool has_secret_operand = false;
+  };
+
+  bool IsSecret(const PlanPtr& plan) const {
+    return !HasPlaceholder(plan) && builder_.GetAnalyzer().GetPlacement(plan).placement == Placement::kSecret;
+  }
+
+  bool IsLargeSecretJoin(const PulledSubquery& subquery) const {
+    PlanAnalyzer& analyzer = builder_.GetAnalyzer();
+    return IsSecret(
+               MakeJoin(JoinType::kInner, outer_, subquery.plan, MakeConjunction(subquery.predicates))) &&
+           analyzer.GetRowBound(outer_) >
+               kMaxGuardedPairs / std::max<uint64_t>(analyzer.GetRowBound(subquery.plan), 1);
+  }
+
+  // Adds the operands that `expression` always evaluates to `operands`, and puts those in cleartext under
+  // TRY.
+  ExpressionPtr SuppressOperandErrors(const ExpressionPtr& expression, const PulledSubquery& subquery,
+                                      FailingOperands& operands) const {
+    const ColumnUse use = GetColumnUse(expression, subquery.plan);
+    if (!use.reads_inner || !AddsErrors(expression, subquery, builder_.GetAnalyzer())) return expression;
+    if (use.reads_outer) {
+      if (!PropagatesNull(expression) && !IsCallWith(expression, FunctionProperty::kComparison))
+        return expression;
+      return MapArguments(expression, [&](const ExpressionPtr& argument) {
+        return SuppressOperandErrors(argument, subquery, operands);
+      });
+    }
+    if (!CanSuppressErrors(expression, subquery.plan, builder_.GetAnalyzer())) {
+      operands.has_secret_operand = true;
+      return expression;
+    }
+    // The comparison and the NULL test of one IN, ANY or ALL then have equal tests for errors.
+    if (IsCallOf(expression, {Function::kIsNull}))
+      return ReplaceArguments(expression,
+                              {SuppressOperandErrors(expression->arguments[0], subquery, operands)});
+    FindOrAppend(operands.cleartext_operands, expression);
+    return SuppressErrors(expression);
+  }
+
+  // Makes the outer plan fail if one of `operands` does in a row of `subquery` that matches an outer row.
+  void RaiseErrorsOfMatchedRows(const PulledSubquery& subquery, const std::vector<ExpressionPtr>& operands) {
+    const PlanPtr failed_rows = builder_.CopyPlan(MakeFilter(subquery.plan, TestForAnyError(operands)));
+    outer_ = builder_.AddJoin(
+        JoinType::kMark, outer_, failed_rows,
+        Substitute(MakeConjunction(subquery.predicates), MapColumnsByIndex(subquery.plan, failed_rows)));
+    std::vector<ExpressionPtr> conditions = ListDomainFilters(domain_, outer_);
+    conditions.push_back(MakeColumn(outer_->columns.back()));
+    outer_ = MakeFilter(outer_, MakeErrorGuard(MakeConjunction(std::move(conditions)), MakeBoolean(true)));
+  }
+
+  void RemoveUnmatchedRows(PulledSubquery& subquery) {
+    const PlanPtr source = FindDomainSource(outer_, subquery.predicates);
+    const PlanPtr outer =
+        builder_.CopyPlan(MakeFilter(source, MakeConjunction(ListDomainFilters(domain_, source))));
+    subquery.plan =
+        builder_.AddJoin(JoinType::kSemi, subquery.plan, outer,
+                         Substitute(MakeConjunction(subquery.predicates), MapColumnsByIndex(source, outer)));
+  }
+
   // Like AddsErrors, for the sums among the calls of `node`. Only a column that is this wide in its table can
   // overflow one.
   bool CanSumOverflow(const PlanPtr& node, const PulledSubquery& input) const {
@@ -280,8 +369,7 @@ class PredicatePuller {
     if (left->plan == nullptr) {
       // DuckDB joins the domain with an ungrouped aggregate, so that an empty input has a row too. That join
       // keeps the number of rows, so it can be applied to the outer plan itself.
-      if (!CanAddPredicate(outer_, *right, condition, builder_.GetAnalyzer())) return std::nullopt;
-      AddPredicate(*right, condition);
+      if (!PullPredicate(*right, condition)) return std::nullopt;
       if (join.type != JoinType::kLeft || !right->has_at_most_one_row) return std::nullopt;
       const JoinResult extended = BuildLeftJoin(builder_, {outer_, *std::move(right)});
       outer_ = extended.plan;
@@ -316,8 +404,7 @@ class PredicatePuller {
     left.computed.merge(right.computed);
     left.has_at_most_one_row = left.has_at_most_one_row && right.has_at_most_one_row;
     left.row_numbers.clear();
-    if (!CanAddPredicate(outer_, left, condition, builder_.GetAnalyzer())) return std::nullopt;
-    AddPredicate(left, condition);
+    if (!PullPredicate(left, condition)) return std::nullopt;
     return left;
   }
 
@@ -327,19 +414,9 @@ class PredicatePuller {
   std::set<PlanPtr> correlated_;  // the nodes with a placeholder below them
 };
 
-// Skips the joins of earlier subqueries, which add columns but no values, so that copies do not nest.
-PlanPtr FindDomainSource(const PlanPtr& outer, const CorrelationDomain& domain) {
-  const auto* join = outer->GetIf<Join>();
-  const bool keeps_left_rows =
-      join != nullptr && (join->type == JoinType::kLeft || join->type == JoinType::kMark ||
-                          join->type == JoinType::kSemi || join->type == JoinType::kAnti);
-  if (!keeps_left_rows || ReadsOuter(Project{domain.values}, outer->inputs[0])) return outer;
-  return FindDomainSource(outer->inputs[0], domain);
-}
-
 PlanPtr ExpandPlaceholders(PlanBuilder& builder, const PlanPtr& outer, const CorrelationDomain& domain,
                            const PlanPtr& subquery) {
-  PlanPtr source = FindDomainSource(outer, domain);
+  PlanPtr source = FindDomainSource(outer, domain.values);
   const auto can_raise_error = [](const PlanPtr& node) {
     return std::ranges::any_of(GetExpressions(node->op),
                                [](const ExpressionPtr& value) { return CanRaiseError(value); });
@@ -349,11 +426,9 @@ PlanPtr ExpandPlaceholders(PlanBuilder& builder, const PlanPtr& outer, const Cor
          std::ranges::none_of(ListNodes(subquery), can_raise_error)) {
     const std::optional<size_t> side = FindCheaperSource(builder, source, GetPlainColumns(domain.values));
     if (!side) break;
-    source = FindDomainSource(source->inputs[*side], domain);
+    source = FindDomainSource(source->inputs[*side], domain.values);
   }
-  for (const ExpressionPtr& filter : domain.filters) {
-    if (ReadsOnly(filter, GetColumns(source)) && !CanFail(filter)) source = MakeFilter(source, filter);
-  }
+  for (const ExpressionPtr& filter : ListDomainFilters(domain, source)) source = MakeFilter(source, filter);
   const PlanPtr values = builder.AddProject(source, domain.values);
   return TransformBottomUp(subquery, [&](const PlanPtr& node) {
     if (!IsPlaceholder(node, domain)) return node;
@@ -391,11 +466,8 @@ Decorrelation Decorrelate(PlanBuilder& builder, const PlanPtr& outer, const Corr
                           const PlanPtr& subquery, const ExpressionPtr& condition) {
   PredicatePuller puller(builder, outer, domain, subquery);
   std::optional<PulledSubquery> pulled = puller.PullNode(subquery);
-  if (pulled && !CanAddPredicate(puller.GetOuter(), *pulled, condition, builder.GetAnalyzer()))
-    pulled.reset();
-  Decorrelation result =
-      pulled ? Decorrelation{puller.GetOuter(), *std::move(pulled)}
-             : Decorrelation{outer, {.plan = ExpandPlaceholders(builder, outer, domain, subquery)}};
+  if (pulled && puller.PullPredicate(*pulled, condition)) return {puller.GetOuter(), *std::move(pulled)};
+  Decorrelation result{outer, {.plan = ExpandPlaceholders(builder, outer, domain, subquery)}};
   AddPredicate(result.subquery, condition);
   return result;
 }

@@ -9,6 +9,7 @@
 #include "compiler/lowering/prefix_indexes.h"
 #include "compiler/lowering/search_indexes.h"
 #include "compiler/lowering/series_indexes.h"
+#include "compiler/passes/barriers.h"
 #include "plan/analysis/dependency_graph.h"
 #include "plan/canonical_plan.h"
 #include "plan/expression_traits.h"
@@ -38,6 +39,7 @@ struct KeyTrace {
   std::vector<NodeKey> sources;  // local subplans
   std::map<PlanPtr, size_t> probe_sides;
   bool passes_aggregate = false;
+  bool passes_barrier = false;
 };
 // One column of each input of an operator.
 using KeyColumn = std::vector<ColumnId>;
@@ -116,6 +118,7 @@ class KeyPlanner {
 
   std::vector<PlannedIndex> Run(const PlanPtr& plan) {
     root_ = plan;
+    evaluated_barriers_ = ChooseEvaluatedBarriers(plan);
     const ColumnSet join_columns = ListJoinColumns(plan);
     for (const PlanPtr& node : ListNodes(plan)) {
       if (analyzer_.GetProperties(node).placement != Placement::kSecret || PrefersBandJoin(analyzer_, node))
@@ -240,6 +243,7 @@ class KeyPlanner {
     const Placement placement = analyzer_.GetProperties(key.node).placement;
     if (placement == Placement::kLocal) trace.sources.push_back(key);
     if (placement != Placement::kSecret) return placement == Placement::kLocal;
+    if (IsBarrier(key.node)) return TraceThroughBarrier(key, trace);
     trace.passes_aggregate |= key.node->GetIf<Aggregate>() != nullptr;
     if (const PlannedSecondaryKey* secondary_key = FindPlannedSecondaryKey(indexes_, key.node))
       return TraceThroughSecondaryKey(key, *secondary_key, trace);
@@ -258,6 +262,16 @@ class KeyPlanner {
       if (!needs_all_inputs) return true;
     }
     return needs_all_inputs;
+  }
+
+  // Every barrier outputs the rows of the one copy that is evaluated.
+  bool TraceThroughBarrier(const NodeKey& key, KeyTrace& trace) const {
+    const PlanPtr& evaluated = evaluated_barriers_.at(key.node->GetIf<Sort>()->barrier_id.value());
+    const PlanPtr outputs =
+        MakeNode(Project{MapBarrierOutputs(key.node, evaluated)}, evaluated->inputs, key.node->columns);
+    const std::optional<std::vector<ColumnId>> columns = TraceToInput(outputs, 0, key.columns);
+    trace.passes_barrier = true;
+    return columns && TraceToLocalNodes({evaluated->inputs.front(), *columns}, trace);
   }
 
   // A join outputs the rows that have the secondary key, and an aggregate rows of that key's index.
@@ -320,7 +334,9 @@ class KeyPlanner {
 
   std::optional<PlannedSecondaryKey> PlanSecondaryKey(const PlanPtr& node, size_t input, const NodeKey& key) {
     KeyTrace trace;
-    if (!TraceToLocalNodes(key, trace) || trace.sources.size() != 1) return std::nullopt;
+    // A secondary key determines how the operators below it lay out their rows, which a barrier shares.
+    if (!TraceToLocalNodes(key, trace) || trace.sources.size() != 1 || trace.passes_barrier)
+      return std::nullopt;
     const auto& [source, columns] = trace.sources.front();
     // An aggregate leaves rows where their owners know them only if it keeps their index.
     const auto has_source = [&](const PlannedIndex& index) {
@@ -428,6 +444,7 @@ class KeyPlanner {
   PlanAnalyzer& analyzer_;
   Decisions& decisions_;
   PlanPtr root_;
+  std::map<size_t, PlanPtr> evaluated_barriers_;  // by ID
   std::vector<PlannedIndex> indexes_;
   // By local subplan and columns.
   std::map<std::pair<PlanPtr, std::vector<ColumnId>>, PlanPtr> distinct_keys_;

@@ -1,13 +1,40 @@
 #include "compiler/passes/barriers.h"
 
+#include <algorithm>
+
 #include "common/error.h"
 #include "plan/expression_traits.h"
 #include "plan/reproducible_calls.h"
+#include "plan/tie_dependence.h"
 
 namespace tercet {
 namespace {
 
 size_t GetBarrierId(const PlanPtr& barrier) { return barrier->GetIf<Sort>()->barrier_id.value(); }
+
+bool IsProjectedJoin(const PlanPtr& plan) {
+  return plan->GetIf<Project>() != nullptr ? IsProjectedJoin(plan->inputs.front())
+                                           : plan->GetIf<Join>() != nullptr;
+}
+
+bool HasSeveralResults(const PlanPtr& plan, PassContext& context) {
+  if (IsBarrier(plan)) return false;
+  return !GetUnreproducibleResults(plan).empty() || HasTies(context.analyzer, plan) ||
+         std::ranges::any_of(plan->inputs,
+                             [&](const PlanPtr& input) { return HasSeveralResults(input, context); });
+}
+
+PlanPtr AddBarriersBelowJoins(const PlanPtr& plan, PassContext& context) {
+  if (!HasSeveralResults(plan, context)) return plan;
+  if (!IsProjectedJoin(plan)) return MakeBarrier(plan, context.next_column_id++);
+  return MapInputs(plan, [&](const PlanPtr& input) { return AddBarriersBelowJoins(input, context); });
+}
+
+// `barrier` with its keys as its only columns.
+PlanPtr SelectKeys(const PlanPtr& barrier) {
+  const ColumnSet keys = GetReferencedColumns(barrier->op);
+  return ReplaceInputs(barrier, {SelectColumns(barrier->inputs.front(), {keys.begin(), keys.end()})});
+}
 
 }  // namespace
 
@@ -26,6 +53,26 @@ PlanPtr RemoveCleartextBarriers(const PlanPtr& plan, PassContext& context) {
   });
 }
 
+PlanPtr MoveBarriersBelowJoins(const PlanPtr& plan, PassContext& context) {
+  // By ID: the first barrier, with the new ones in its input, or null if the barriers of that ID stay.
+  std::map<size_t, PlanPtr> replacements;
+  const PlanPtr result = TransformBottomUp(plan, [&](const PlanPtr& node) {
+    if (!IsBarrier(node)) return node;
+    const auto [entry, is_first] = replacements.try_emplace(GetBarrierId(node));
+    PlanPtr& replacement = entry->second;
+    if (is_first && IsProjectedJoin(node->inputs.front()))
+      replacement = ReplaceInputs(node, {AddBarriersBelowJoins(node->inputs.front(), context)});
+    if (!replacement) return node;
+    const PlanPtr barrier = SelectKeys(node);
+    Substitution renaming;
+    const PlanPtr input = context.CopyPlan(replacement->inputs.front(), renaming);
+    Project outputs{MapBarrierOutputs(barrier, replacement)};
+    for (ExpressionPtr& output : outputs.expressions) output = Substitute(output, renaming);
+    return MakeNode(std::move(outputs), {input}, barrier->columns);
+  });
+  return result == plan ? plan : RemoveCleartextBarriers(result, context);
+}
+
 PlanPtr FinishBarriers(const PlanPtr& plan, PassContext& context) {
   std::map<size_t, size_t> copy_counts;
   for (const PlanPtr& node : ListNodes(plan)) {
@@ -35,8 +82,7 @@ PlanPtr FinishBarriers(const PlanPtr& plan, PassContext& context) {
   return TransformBottomUp(RemoveCleartextBarriers(plan, context), [&](const PlanPtr& node) {
     if (!IsBarrier(node)) return node;
     if (copy_counts.at(GetBarrierId(node)) == 1) return node->inputs.front();
-    const ColumnSet keys = GetReferencedColumns(node->op);
-    return ReplaceInputs(node, {SelectColumns(node->inputs.front(), {keys.begin(), keys.end()})});
+    return SelectKeys(node);
   });
 }
 

@@ -15,7 +15,12 @@ PlanPtr MakeBarrier(const PlanPtr& plan, size_t barrier_id);
 // Replaces each barrier above a subplan that is not secret by making the calls of that subplan reproducible.
 PlanPtr RemoveCleartextBarriers(const PlanPtr& plan, PassContext& context);
 
-// Also removes each barrier that has no copy, and makes the keys of the others their only columns.
+// Replaces each barrier above a join, which stems from a window, by barriers above those inputs that have
+// several valid results. Rewrites can then reach the other inputs.
+PlanPtr MoveBarriersBelowJoins(const PlanPtr& plan, PassContext& context);
+
+// Like RemoveCleartextBarriers, and removes each barrier that has no copy, and makes the keys of the others
+// their only columns.
 PlanPtr FinishBarriers(const PlanPtr& plan, PassContext& context);
 
 // For each ID in the result of FinishBarriers, its first barrier.

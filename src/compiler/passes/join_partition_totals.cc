@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "compiler/passes/aggregate_algebra.h"
+#include "compiler/passes/barriers.h"
 #include "plan/expression_traits.h"
 #include "plan/tie_dependence.h"
 
@@ -115,7 +116,7 @@ PlanPtr AggregateDistinctPartitions(const PlanPtr& plan, PassContext& context) {
 }
 
 PlanPtr JoinPartitionTotals(const PlanPtr& plan, PassContext& context) {
-  return context.RewriteSecretNodes<Window>(plan, RewriteWindow);
+  return MoveBarriersBelowJoins(context.RewriteSecretNodes<Window>(plan, RewriteWindow), context);
 }
 
 }  // namespace tercet

@@ -12,15 +12,6 @@ namespace {
 
 using FailingOperands = std::array<std::vector<ExpressionPtr>, 2>;  // by input of the join
 
-// True if `operand` reads one cleartext subplan of `plan`, where it can run under TRY.
-bool CanSuppressErrors(const ExpressionPtr& operand, const PlanPtr& plan, PassContext& context) {
-  if (!ReadsOnly(operand, GetColumns(plan)) || ContainsCallOf(operand, Function::kError)) return false;
-  if (!context.IsSecret(plan)) return operand->type.kind != TypeKind::kOther;
-  return (plan->GetIf<Join>() != nullptr || plan->GetIf<Filter>() != nullptr) &&
-         std::ranges::any_of(
-             plan->inputs, [&](const PlanPtr& input) { return CanSuppressErrors(operand, input, context); });
-}
-
 // `conjunct` for the condition of `join`, or null if it must stay above. Adds to `failing_operands` those
 // that it puts under TRY.
 ExpressionPtr MoveConjunct(const ExpressionPtr& conjunct, const PlanPtr& join,
@@ -35,7 +26,7 @@ ExpressionPtr MoveConjunct(const ExpressionPtr& conjunct, const PlanPtr& join,
   for (ExpressionPtr& operand : operands) {
     const size_t side = reads_only(operand, 0) ? 0 : 1;
     if (!CanRaiseError(operand, join->inputs[side], context.analyzer)) continue;
-    if (!CanSuppressErrors(operand, join->inputs[side], context)) return nullptr;
+    if (!CanSuppressErrors(operand, join->inputs[side], context.analyzer)) return nullptr;
     FindOrAppend(extended.at(side), operand);
     operand = SuppressErrors(operand);
   }
@@ -47,10 +38,7 @@ ExpressionPtr MoveConjunct(const ExpressionPtr& conjunct, const PlanPtr& join,
 // input `side` that has a match.
 PlanPtr TestOperands(const PlanPtr& join, size_t side, const std::vector<ExpressionPtr>& operands,
                      PassContext& context) {
-  std::vector<ExpressionPtr> failures;
-  std::ranges::transform(operands, std::back_inserter(failures), TestForError);
-  const ExpressionPtr has_failed =
-      failures.size() == 1 ? failures.front() : MakePredicate(Function::kOr, std::move(failures));
+  const ExpressionPtr has_failed = TestForAnyError(operands);
   const PlanPtr matched =
       MakeJoin(JoinType::kSemi, join->inputs[side], join->inputs[1 - side], join->GetIf<Join>()->condition);
   const PlanPtr tested =
@@ -93,6 +81,21 @@ PlanPtr MoveFilter(const PlanPtr& plan, const Filter& filter, PassContext& conte
 }
 
 }  // namespace
+
+bool CanSuppressErrors(const ExpressionPtr& operand, const PlanPtr& plan, PlanAnalyzer& analyzer) {
+  if (!ReadsOnly(operand, GetColumns(plan)) || ContainsCallOf(operand, Function::kError)) return false;
+  if (analyzer.GetPlacement(plan).placement != Placement::kSecret)
+    return operand->type.kind != TypeKind::kOther;
+  return (plan->GetIf<Join>() != nullptr || plan->GetIf<Filter>() != nullptr) &&
+         std::ranges::any_of(
+             plan->inputs, [&](const PlanPtr& input) { return CanSuppressErrors(operand, input, analyzer); });
+}
+
+ExpressionPtr TestForAnyError(const std::vector<ExpressionPtr>& operands) {
+  std::vector<ExpressionPtr> failures;
+  std::ranges::transform(operands, std::back_inserter(failures), TestForError);
+  return failures.size() == 1 ? failures.front() : MakePredicate(Function::kOr, std::move(failures));
+}
 
 PlanPtr MovePairFilters(const PlanPtr& plan, PassContext& context) {
   return context.RewriteSecretNodes<Filter>(plan, MoveFilter);

@@ -5,6 +5,12 @@
 
 namespace tercet {
 
+// True if `operand` reads one cleartext subplan of `plan`, where it can run under TRY.
+bool CanSuppressErrors(const ExpressionPtr& operand, const PlanPtr& plan, PlanAnalyzer& analyzer);
+
+// TRUE where one of `operands` raises an error, and otherwise FALSE. Cleartext only.
+ExpressionPtr TestForAnyError(const std::vector<ExpressionPtr>& operands);
+
 // A join evaluates the operands of a comparison on all rows of its inputs. They therefore run under TRY, and
 // a semi join, which outputs no row, raises the error of a row that has a match.
 //

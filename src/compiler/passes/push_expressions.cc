@@ -4,6 +4,7 @@
 
 #include "common/error.h"
 #include "compiler/passes/deferred_errors.h"
+#include "compiler/passes/move_pair_filters.h"
 #include "compiler/passes/null_padding.h"
 #include "compiler/passes/simplify.h"
 #include "plan/analysis/overflow.h"
@@ -58,6 +59,17 @@ class ExpressionPusher {
     }
     const bool is_strict = is_unconditional && PropagatesNull(expression);
     return MapArguments(expression, [&](const ExpressionPtr& argument) { return Push(argument, is_strict); });
+  }
+
+  // Moves the guard of a join's `operand` into a filter on its input. A guard would hide the comparison from
+  // the planning of the join.
+  ExpressionPtr MoveGuardIntoInput(const ExpressionPtr& operand) {
+    for (PlanPtr& input : inputs_) {
+      if (!IsErrorGuard(operand) || !ReadsOnly(operand, GetColumns(input))) continue;
+      input = MakeFilter(input, MakeErrorGuard(operand->arguments.front(), MakeBoolean(true)));
+      return operand->arguments.back();
+    }
+    return operand;
   }
 
   const std::vector<PlanPtr>& GetInputs() const { return inputs_; }
@@ -237,11 +249,38 @@ PlanPtr PushFromNode(const PlanPtr& plan, bool moves_only_failing, BarrierPushes
   Operator op = MapExpressions(plan->op, [&](const ExpressionPtr& expression) {
     if (join == nullptr) return pusher.Push(expression, /*is_unconditional=*/true);
     std::vector<ExpressionPtr> conjuncts = SplitConjunction(expression);
-    for (ExpressionPtr& conjunct : conjuncts)
-      conjunct = pusher.Push(conjunct, ComparesInputs(conjunct, plan));
+    for (ExpressionPtr& conjunct : conjuncts) {
+      const bool compares_inputs = ComparesInputs(conjunct, plan);
+      const bool has_other_guard = ContainsCallOf(conjunct, Function::kError);
+      conjunct = pusher.Push(conjunct, compares_inputs);
+      if (compares_inputs && !has_other_guard) {
+        conjunct = MapArguments(
+            conjunct, [&](const ExpressionPtr& operand) { return pusher.MoveGuardIntoInput(operand); });
+      }
+    }
     return MakeConjunction(std::move(conjuncts));
   });
   return pusher.GetInputs() == plan->inputs ? plan : RebuildNode(plan, std::move(op), pusher.GetInputs());
+}
+
+// f(DISTINCT CASE WHEN p THEN x END) becomes f(DISTINCT TRY(x)) FILTER (p), with the error of x in the
+// filter. The owners then group by x, which has a bound on its distinct values that the CASE lacks.
+PlanPtr ExtractGuardedFilters(const PlanPtr& plan, Aggregate aggregate, PassContext& context) {
+  bool has_changed = false;
+  for (AggregateCall& call : aggregate.calls) {
+    if (!call.is_distinct || call.arguments.size() != 1) continue;
+    const ExpressionPtr argument = call.arguments.front();
+    const std::vector<ExpressionPtr>& operands = argument->arguments;
+    if (argument->kind != ExpressionKind::kCase || operands.size() != 3 || !IsNullConstant(operands[2]) ||
+        CanFail(argument) || !CanSuppressErrors(operands[1], plan->inputs.front(), context.analyzer))
+      continue;
+    const ExpressionPtr is_selected = call.filter ? call.filter : MakeBoolean(true);
+    call.filter =
+        MakeCase({operands[0], MakeErrorGuard(TestForError(operands[1]), is_selected), MakeBoolean(false)});
+    call.arguments = {SuppressErrors(operands[1])};
+    has_changed = true;
+  }
+  return has_changed ? RebuildNode(plan, std::move(aggregate), plan->inputs) : plan;
 }
 
 // Only one copy below a barrier is evaluated, so each gets the expressions of all, as further keys.
@@ -277,11 +316,13 @@ PlanPtr PushExpressions(const PlanPtr& plan, PassContext& context) {
 }
 
 PlanPtr PushFailingExpressions(const PlanPtr& plan, PassContext& context) {
-  return TransformBottomUp(plan, [&](const PlanPtr& node) {
-    BarrierPushes barrier_pushes;
-    const PlanPtr pushed = PushFromNode(node, true, barrier_pushes, context);
-    return pushed != node && node->GetIf<Aggregate>() != nullptr ? CountFailedRows(pushed, context) : pushed;
-  });
+  return TransformBottomUp(
+      context.RewriteSecretNodes<Aggregate>(plan, ExtractGuardedFilters), [&](const PlanPtr& node) {
+        BarrierPushes barrier_pushes;
+        const PlanPtr pushed = PushFromNode(node, true, barrier_pushes, context);
+        return pushed != node && node->GetIf<Aggregate>() != nullptr ? CountFailedRows(pushed, context)
+                                                                     : pushed;
+      });
 }
 
 }  // namespace tercet
