@@ -13,8 +13,8 @@ using Objection = std::optional<std::string>;
 
 // Whether the runs have the same arguments, and read the same snapshots of the recipient.
 bool HasEqualRecipientInputs(const QueryRun& left, const QueryRun& right) {
-  const auto select_inputs = [](const QueryRun& run) {
-    return SelectInputs(*run.batch->record, run.GetQuery(), run.batch->record->recipient);
+  const auto select_inputs = [&](const QueryRun& run) {
+    return SelectRunInputs(run, right.GetQuery(), run.batch->record->recipient);
   };
   return left.GetQuery().arguments == right.GetQuery().arguments &&
          select_inputs(left) == select_inputs(right);
@@ -150,7 +150,7 @@ class ApprovalCheck {
   // The arguments, absences and tables of `organization`, or of all if it is empty, in which `run` differs.
   std::vector<std::string> ListChanges(const QueryRun& run, const std::string& organization) const {
     std::vector<std::string> changes;
-    SnapshotVersions earlier = SelectInputs(*run.batch->record, run.GetQuery(), organization);
+    SnapshotVersions earlier = SelectRunInputs(run, query_, organization);
     for (const auto& [table, parts] : SelectInputs(batch_, query_, organization)) {
       if (earlier[table] != parts) changes.push_back("another snapshot of " + table);
     }
@@ -243,6 +243,14 @@ SnapshotVersions SelectInputs(const BatchRecord& batch, const BatchQuery& query,
     }
   }
   return inputs;
+}
+
+SnapshotVersions SelectRunInputs(const QueryRun& run, const BatchQuery& query,
+                                 const std::string& organization) {
+  const BatchRecord& batch = *run.batch->record;
+  BatchQuery reader{.tables = query.tables};
+  std::erase_if(reader.tables, [&](const std::string& table) { return !batch.versions.contains(table); });
+  return SelectInputs(batch, reader, organization);
 }
 
 std::map<std::string, std::string> ListObjections(const LogState& state, const BatchRecord& batch,

@@ -14,6 +14,11 @@ namespace tercet {
 SnapshotVersions SelectInputs(const BatchRecord& batch, const BatchQuery& query,
                               const std::string& organization = "");
 
+// The snapshots of the tables of `query` in the batch of `run`. A run of format 2 does not list a public
+// table that only a recursion reads, although its batch fixes that table's version.
+SnapshotVersions SelectRunInputs(const QueryRun& run, const BatchQuery& query,
+                                 const std::string& organization);
+
 // For each owner of a table that `query` reads whose approval does not cover it in `batch` at `unix_time`:
 // why, and how the owner can consent. The versions of `batch` must exist. Applies the rules of `format`.
 std::map<std::string, std::string> ListObjections(const LogState& state, const BatchRecord& batch,

@@ -97,6 +97,15 @@ TEST_F(ApprovalRulesTest, NewNightsRerunsAndCorrectionsNeedNoApproval) {
   EXPECT_EQ(SubmitBatch(), kAccepted);
 }
 
+TEST_F(ApprovalRulesTest, ATableThatAnEarlierRunDidNotListIsComparedByTheVersionOfItsBatch) {
+  BatchRecord batch = MakeBatch();
+  std::erase(batch.queries[0].tables, "rates");
+  ASSERT_EQ(SubmitBatch(batch), kAccepted);
+  EXPECT_EQ(SubmitBatch(), kAccepted);
+  DeliverTable("office", "rates");
+  EXPECT_THAT(SubmitBatch(), HasSubstr("another snapshot of rates"));
+}
+
 TEST_F(ApprovalRulesTest, EachChangeOfTheRecipientsInputsNeedsEachOwnersConsent) {
   SubmitBatch();
   for (const char* table : {"registry", "rates"}) {

@@ -100,7 +100,7 @@ class ConsentReview {
   std::set<std::string> ListChanges(const Runs& runs) const {
     std::set<std::string> changes;
     const auto select_inputs = [&](const QueryRun& run) {
-      return SelectInputs(*run.batch->record, run.GetQuery(), approval_.recipient);
+      return SelectRunInputs(run, query_, approval_.recipient);
     };
     const auto add_changes = [&](const BatchRecord& batch, const BatchQuery& query) {
       const Runs history = state_.ListRuns(approval_, batch, query);
