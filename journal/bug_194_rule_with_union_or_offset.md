@@ -2,14 +2,21 @@
 
 **Found by** an independent test of the fixed disclosure checks, by a model. **Partly fixed.**
 
-- A union with another owner's table, grouped by a joined copy of the rule's column, listed the customers without a large loan. Only plain copies of that column were tracked. Now, if a filter, join or group reads
-  the column or a unique key, a group without contributors is released only if a constant key separates it from the table's rows.
-- `sum(CASE WHEN customer = k THEN amount ELSE 1000000 END)` gave each customer's total, because the known constant counted as a contribution. Now the contributors on each side of such a predicate are counted
-  separately. An argument that depends on the column in another way is refused.
+**Cause.** A rule judged each row and each call alone, and tracked only plain copies of its column.
 
-**Open.** `WHERE customer <> k GROUP BY k` gives the total less each customer. Every row meets the rule, so no test of one row can remove it. A refusal of inequalities was considered and not implemented: it would refuse bands and
-pairs of banks, and miss the same query on another column. Also open, by reading: a constant for rows that are selected by several predicates together, by a joined column or by a name; a union that is grouped by a name.
+| Form | Fix |
+| --- | --- |
+| A union with another owner's table, grouped by a joined copy of the rule's column | If a filter, join or group reads the column or a unique key, a group without contributors is released only if a constant key separates it from the table's rows |
+| `sum(CASE WHEN customer = k THEN amount ELSE 1000000 END)` | The contributors on each side of such a predicate are counted separately. An argument that depends on the column in another way is refused |
+| `WHERE customer <> k GROUP BY k`; also `<=`, `OR`, arithmetic, `NOT EXISTS`, a name, or a column that is joined by the customer | Refused (`contributor_tests.cc`). Only tests against joined rows that can repeat a row in several groups count, so bands, lookups and pairs of banks still run |
+| `sum(x) - sum(x) FILTER (customer <> 7)`; several predicates that select one contributor together | Each combination of the predicates' results needs enough contributors, on shares |
+| Two subqueries or union branches whose constants select different contributors | Refused, unless constants of another column make them disjoint |
 
-**Tests.** `joined_series.rule_with_union_grouped_by_joined_key`, `joined_series.rule_with_constant_for_other_contributors` and `DisclosureRulesTest`. `rule_differencing.totals_without_each_contributor` is expected to fail.
+**Open.** Two lists in a joined table that differ by one customer; adjacent thresholds of an amount or a date; a call that selects by a name or a joined column; a union that is grouped by a name.
+Each has the text of an ordinary report: the first that of totals per sector of a register without a `unique` key. Only the rows tell them apart.
+A test on shares would have to compare the contributors of all pairs of groups, and three groups can still isolate one (A + B - C). Judging all linear combinations of an answer is a new protocol; it was not implemented.
 
-**Cost.** Two more counts in each of the rule's aggregates per such predicate; not measured. A union that is filtered or joined by the rule's column loses the groups that only the other table has, unless a constant key separates them.
+**Tests.** `joined_series.rule_with_*`, `rule_differencing.totals_without_each_contributor` and `DisclosureRulesTest`. `rule_limits.totals_of_overlapping_lists` is expected to fail.
+
+**Cost.** Two more counts per such predicate, and one more grouping by the contributor if calls differ in one; not measured. A union that is filtered or joined by the rule's column loses the groups that only the other table has, unless a constant key separates them.
+With a rule added on each owner column, 1 of 188 accepted reports of the examples and workloads is newly refused; it selects one bank. With a rule on one key per federation, none of 308 is.

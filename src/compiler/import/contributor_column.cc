@@ -21,13 +21,9 @@ ContributorPlan ExtendScan(const PlanPtr& plan, const TableDefinition& table, si
   }
   ContributorPlan result{
       MakeNode(node.op, {}, node.columns), node.columns[position], {node.columns[position].id}};
-  result.identifiers = result.aliases;
+  const std::set<size_t> identifiers = ListIdentifierColumns(table, column_index);
   for (size_t index = 0; index < indexes.size(); ++index) {
-    for (const std::vector<size_t>& key : table.unique_keys) {
-      // Each contributor of a table of daily rows has the same dates.
-      if (key.size() > 1 && node.columns[index].type.kind == TypeKind::kDate) continue;
-      if (std::ranges::count(key, indexes[index]) > 0) result.identifiers.insert(node.columns[index].id);
-    }
+    if (identifiers.contains(indexes[index])) result.identifiers.insert(node.columns[index].id);
   }
   return result;
 }
@@ -81,15 +77,6 @@ ContributorPlan ExtendDefinitions(const PlanPtr& plan, const ContributorPlan& in
   return result;
 }
 
-// Whether a recipient or the query's author can choose all rows of `plan`.
-bool HasChosenRows(const PlanPtr& plan, const Federation& federation) {
-  return std::ranges::all_of(std::views::keys(ListScannedColumns(plan)), [&](const std::string& name) {
-    const TableDefinition& table = federation.tables.at(name);
-    return table.is_public ||
-           (table.owners.size() == 1 && std::ranges::count(federation.recipients, table.owners.front()) > 0);
-  });
-}
-
 // The other inputs supply NULL, so that they cannot add contributors.
 ContributorPlan ExtendUnion(const PlanPtr& plan, size_t input_index, const ContributorPlan& input,
                             const PlanColumn& added, const Federation& federation, ColumnId& next_id) {
@@ -137,6 +124,25 @@ void ExtendJoin(const PlanPtr& plan, const Join& join, size_t input_index, Contr
 }
 
 }  // namespace
+
+std::set<size_t> ListIdentifierColumns(const TableDefinition& table, size_t column_index) {
+  std::set<size_t> identifiers = {column_index};
+  for (const std::vector<size_t>& key : table.unique_keys) {
+    for (const size_t column : key) {
+      // Each contributor of a table of daily rows has the same dates.
+      if (key.size() == 1 || table.columns[column].type.kind != TypeKind::kDate) identifiers.insert(column);
+    }
+  }
+  return identifiers;
+}
+
+bool HasChosenRows(const PlanPtr& plan, const Federation& federation) {
+  return std::ranges::all_of(std::views::keys(ListScannedColumns(plan)), [&](const std::string& name) {
+    const TableDefinition& table = federation.tables.at(name);
+    return table.is_public ||
+           (table.owners.size() == 1 && std::ranges::count(federation.recipients, table.owners.front()) > 0);
+  });
+}
 
 ExpressionPtr ContributorPlan::FindConstant(const ExpressionPtr& expression) const {
   if (IsColumn(expression))

@@ -26,6 +26,13 @@ struct ContributorPlan {
   bool CanGroupsShowAbsence(const std::vector<ExpressionPtr>& groups) const;
 };
 
+// The rule's column `column_index` of `table`, and the columns of its unique keys that can name a
+// contributor.
+std::set<size_t> ListIdentifierColumns(const TableDefinition& table, size_t column_index);
+
+// Whether a recipient or the query's author can choose all rows of `plan`.
+bool HasChosenRows(const PlanPtr& plan, const Federation& federation);
+
 // `tree` defines each column once, and contains `scan`. `column_index` is a column of its table. Throws
 // UserError, naming the operator, if a row of `tree` can depend on several values of that column.
 ContributorPlan AddContributorColumn(const PlanPtr& tree, const PlanPtr& scan, size_t column_index,

@@ -7,6 +7,7 @@
 
 #include "common/error.h"
 #include "compiler/import/contributor_column.h"
+#include "compiler/import/contributor_tests.h"
 #include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
@@ -17,6 +18,11 @@ namespace {
 
 ExpressionPtr CompareCount(Function comparison, const ExpressionPtr& count, uint64_t value) {
   return MakePredicate(comparison, {count, MakeConstant(BigInt(value), kBigintType)});
+}
+
+// A single contributor of a branch also has all of its sum.
+uint64_t GetMinBranchCount(const DisclosureRule& rule) {
+  return std::max<uint64_t>(rule.min_count, rule.max_percent < 100 ? 2 : 1);
 }
 
 // The rows that `call` depends on. A FILTER or a CASE may leave fewer contributors than its group has.
@@ -149,6 +155,7 @@ class RuleRewriter {
     const TableDefinition* table = nullptr;
     DisclosureRule rule;
     ContributorPlan rows;
+    ContributorTests tests;
   };
 
   const TableDefinition& GetTable(const PlanPtr& scan) const {
@@ -192,7 +199,8 @@ class RuleRewriter {
         try {
           const PlanPtr scan = ListRuledScans(input, federation_)[index];
           uses.push_back(
-              {&table, rule, AddContributorColumn(input, scan, rule.column, federation_, next_id_)});
+              {&table, rule, AddContributorColumn(input, scan, rule.column, federation_, next_id_),
+               ContributorTests(plan, ListRuledScans(plan, federation_)[index], rule.column, federation_)});
           input = uses.back().rows.plan;
         } catch (const UserError& error) {
           RefuseUnderRule(table, rule, error.what());
@@ -208,8 +216,66 @@ class RuleRewriter {
     for (const RuleUse& use : uses) {
       result = KeepGroups(result, CopyWithFreshIds(FindPassingGroups(aggregate, input, use), next_id_),
                           aggregate.groups.size());
+      CheckContributorTests(use);
+      if (const PlanPtr passed = FindGroupsWithLargeCells(aggregate, input, use))
+        result = KeepGroups(result, CopyWithFreshIds(passed, next_id_), aggregate.groups.size());
     }
     return result;
+  }
+
+  // Also compares `use` with the occurrences of its table that were checked before.
+  void CheckContributorTests(const RuleUse& use) {
+    if (use.tests.HasOverlappingGroups())
+      RefuseUnderRule(*use.table, use.rule,
+                      "overlapping groups, which can differ by one contributor; join the grouped rows by an "
+                      "equality, or group by a CASE");
+    if (use.tests.CanFailForContributor())
+      RefuseUnderRule(*use.table, use.rule,
+                      "a cast or a function that can fail, beside a test that selects contributors; use "
+                      "TRY_CAST, or remove that function or that test");
+    for (const RuleUse& other : checked_uses_) {
+      if (other.table == use.table && other.rule.column == use.rule.column &&
+          use.tests.DiffersByContributors(other.tests))
+        RefuseUnderRule(*use.table, use.rule,
+                        "two occurrences of the table that select different contributors; select them by "
+                        "FILTER clauses of one aggregate");
+    }
+    checked_uses_.push_back(use);
+  }
+
+  // The predicates on the contributor in the calls of `aggregate` split a group into cells, one for each
+  // combination of their results. Differences between calls or groups give a cell's total, so each cell needs
+  // enough contributors. Null if there can be no such difference.
+  PlanPtr FindGroupsWithLargeCells(const Aggregate& aggregate, const PlanPtr& input, const RuleUse& use) {
+    std::vector<ExpressionPtr> predicates;
+    bool has_difference = false;
+    for (const AggregateCall& call : aggregate.calls) {
+      std::vector<ExpressionPtr> call_predicates;
+      for (const ExpressionPtr& expression : GetExpressions(Aggregate{.calls = {call}}))
+        CollectContributorPredicates(expression, use.rows, call_predicates);
+      has_difference |= call_predicates.empty();
+      for (const ExpressionPtr& predicate : call_predicates) {
+        FindOrAppend(predicates, predicate);
+        has_difference |= use.tests.ReadsSeries(predicate);
+      }
+    }
+    if (predicates.size() < (has_difference ? 1 : 2)) return nullptr;
+    std::vector<ExpressionPtr> groups = aggregate.groups;
+    for (const ExpressionPtr& predicate : predicates)
+      groups.push_back(MakePredicate(Function::kCoalesce, {predicate, MakeBoolean(false)}));
+    groups.push_back(MakeColumn(use.rows.column));
+    const AggregateBuilder contributors(groups, next_id_);
+    AggregateBuilder cells(contributors.ListFirstOutputs(groups.size() - 1), next_id_);
+    const ExpressionPtr count =
+        cells.AddCall({Function::kCount, {contributors.ListFirstOutputs(groups.size()).back()}}, kBigintType);
+    AggregateBuilder totals(cells.ListFirstOutputs(aggregate.groups.size()), next_id_);
+    const ExpressionPtr is_small =
+        MakeConjunction({CompareCount(Function::kGreater, count, 0),
+                         CompareCount(Function::kLess, count, GetMinBranchCount(use.rule))});
+    const ExpressionPtr small_count =
+        totals.AddCall({.function = Function::kCountStar, .filter = is_small}, kBigintType);
+    return MakeFilter(totals.BuildNode(cells.BuildNode(contributors.BuildNode(input))),
+                      CompareCount(Function::kEqual, small_count, 0));
   }
 
   // The first `group_count` columns of both plans are the groups.
@@ -263,8 +329,7 @@ class RuleRewriter {
             contributors.AddCall({.function = Function::kCountStar, .filter = branch}, kBigintType);
         const ExpressionPtr count = count_contributors(
             MakeConjunction({CompareCount(Function::kGreater, row_count, 0), has_contributor}));
-        // A single contributor of a branch also has all of its sum.
-        const uint64_t min_count = std::max<uint64_t>(rule.min_count, rule.max_percent < 100 ? 2 : 1);
+        const uint64_t min_count = GetMinBranchCount(rule);
         tests.push_back(MakePredicate(Function::kOr, {CompareCount(Function::kGreaterEqual, count, min_count),
                                                       CompareCount(Function::kEqual, count, 0)}));
       }
@@ -335,6 +400,7 @@ class RuleRewriter {
 
   const Federation& federation_;
   ColumnId next_id_ = 0;
+  std::vector<RuleUse> checked_uses_;
   ColumnSet counts_;  // of the aggregates that lose groups
 };
 

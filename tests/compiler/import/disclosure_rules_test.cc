@@ -111,6 +111,79 @@ TEST(DisclosureRulesTest, RefusesAnArgumentThatIsComputedFromTheColumn) {
   }
 }
 
+void ExpectRefusal(const std::string& sql, const std::string& cause) {
+  EXPECT_THAT([&] { QueryUnderRule(sql); }, testing::ThrowsMessage<UserError>(HasSubstr(cause))) << sql;
+}
+
+TEST(DisclosureRulesTest, RefusesGroupsThatDifferByAChosenContributor) {
+  for (const std::string condition :
+       {"bank_id <> k", "NOT bank_id = k", "bank_id <= k", "bank_id NOT IN (k, 0)", "bank_id - k <> 0",
+        "(bank_id + k) // 9 = 0", "bank_id = k OR bank_id < 4", "loan_id IS DISTINCT FROM k",
+        "counterparty_id <> k::VARCHAR", "counterparty_id < k::VARCHAR", "nullif(bank_id, k) IS NOT NULL",
+        "NOT EXISTS (FROM range(9) t(j) WHERE j = k AND j = bank_id)"}) {
+    for (const std::string series : {"range(7) t(k)", "(SELECT 0 AS k UNION ALL SELECT 1)",
+                                     "(SELECT DISTINCT bank_id AS k FROM trades)"})
+      ExpectRefusal(fmt::format("SELECT k, sum(outstanding_amount) FROM loans, {} WHERE {} GROUP BY k",
+                                series, condition),
+                    "overlapping groups");
+  }
+  for (const std::string sql :
+       {"SELECT k, sum(outstanding_amount) FILTER (bank_id <= k) FROM loans, range(7) t(k) GROUP BY k",
+        "SELECT k, bank_id = k, sum(outstanding_amount) FROM loans, range(7) t(k) GROUP BY ALL",
+        "SELECT k, sign(bank_id - k), sum(outstanding_amount) FROM loans, range(7) t(k) GROUP BY ALL",
+
+        "SELECT tag, count(*) FROM loans JOIN (VALUES (0, 'a'), (1, 'b')) t(k, tag) ON bank_id <> k GROUP BY "
+        "1",
+        "SELECT k, count(*) FROM loans, range(7) s(j), range(7) t(k) WHERE bank_id = j AND j <> k GROUP BY k",
+        "SELECT k, count(nullif(bank_id, k)), count(1 // (bank_id - k)) FROM loans, range(7) t(k) GROUP BY "
+        "k"})
+    ExpectRefusal(sql, "overlapping groups");
+}
+
+TEST(DisclosureRulesTest, KeepsBandsScenariosAndPairsOfContributors) {
+  for (const std::string sql :
+       {"SELECT k, count(*) FROM loans, range(0, 60, 30) t(k) WHERE days_past_due >= k GROUP BY k",
+        ("SELECT scenario, count(*) FROM loans JOIN counterparties USING (counterparty_id) JOIN "
+         "stress_scenarios USING (sector) WHERE outstanding_amount * default_probability > 1 GROUP BY 1"),
+        ("SELECT sector, count(*) FROM loans JOIN counterparties USING (counterparty_id) WHERE currency <> "
+         "domestic_currency GROUP BY 1"),
+        "SELECT b.currency, count(*) FROM loans a JOIN loans b ON a.bank_id < b.bank_id GROUP BY 1",
+        "SELECT asset_class, count(*) FROM loans l JOIN trades t ON l.bank_id <> t.bank_id GROUP BY 1",
+        "SELECT sum(outstanding_amount) FILTER (bank_id <= 3) / sum(outstanding_amount) FROM loans",
+        "SELECT currency, count(*) / (SELECT count(*) FROM loans) FROM loans GROUP BY 1",
+        "WITH t AS (FROM loans WHERE bank_id > 1) SELECT count(*) / (SELECT count(*) FROM t) FROM t",
+        "SELECT sum(ln(outstanding_amount)) FROM loans JOIN bank_capital USING (bank_id)",
+        "SELECT sum(ln(outstanding_amount)) FROM loans WHERE bank_id <> 1 AND loan_id NOT IN (1, 2)",
+        "SELECT sum(TRY_CAST(outstanding_amount AS INTEGER)) FROM loans WHERE bank_id > 1"})
+    EXPECT_THAT(QueryUnderRule(sql), testing::Not(IsEmpty())) << sql;
+}
+
+TEST(DisclosureRulesTest, RemovesARowWhoseCallsDifferByOneContributor) {
+  for (const std::string sql :
+       {"SELECT sum(outstanding_amount) - sum(outstanding_amount) FILTER (bank_id <> 1) FROM loans",
+        "SELECT count(*) FILTER (bank_id <= 3), count(*) FILTER (bank_id <= 4) FROM loans",
+        "SELECT k, sum(if(bank_id <> k, outstanding_amount, 0)) FROM loans, range(1, 7) t(k) GROUP BY k",
+        "SELECT sum(if(bank_id <= 3, if(bank_id IN (3, 4, 5), outstanding_amount, 1), 1)) FROM loans"})
+    EXPECT_THAT(QueryUnderRule(sql), IsEmpty()) << sql;
+}
+
+TEST(DisclosureRulesTest, RefusesOccurrencesThatDifferByAChosenContributor) {
+  for (const std::string sql :
+       {"SELECT (SELECT count(*) FROM loans) - (SELECT count(*) FROM loans WHERE bank_id <> 1)",
+        "SELECT count(*) FROM loans WHERE bank_id < 4 UNION ALL SELECT count(*) FROM loans WHERE bank_id < 5",
+        "SELECT k, count(*) FROM (SELECT 0 k FROM loans UNION ALL SELECT 1 FROM loans WHERE bank_id > 1) "
+        "GROUP BY k"})
+    ExpectRefusal(sql, "two occurrences");
+}
+
+TEST(DisclosureRulesTest, RefusesAnErrorThatAChosenContributorDecides) {
+  for (const std::string sql :
+       {"SELECT count(if(bank_id = 1 AND days_past_due > 9, currency::INTEGER, 0)) FROM loans",
+        "SELECT sum(ln(1000 - outstanding_amount)) FROM loans WHERE loan_id = 7",
+        "SELECT count(*) FROM loans JOIN (VALUES (1)) t(k) ON bank_id = k WHERE sqrt(9 - days_past_due) > 0"})
+    ExpectRefusal(sql, "TRY_CAST");
+}
+
 TEST(DisclosureRulesTest, ARemovedCorrelatedCountIsNull) {
   EXPECT_THAT(QueryUnderRule("SELECT (SELECT count(*) FROM loans WHERE bank_id = range) FROM range(1, 4)"),
               testing::AllOf(testing::SizeIs(3), Each(SqlRow{SqlValue()})));

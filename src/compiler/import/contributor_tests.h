@@ -1,0 +1,81 @@
+// Finds the conditions of a query that can single out a contributor although every released row meets the
+// disclosure rule.
+//
+//   WHERE customer <> k GROUP BY k                       the groups overlap, and differ by one contributor
+//   (SELECT sum(x) FROM t) - (... WHERE customer <> 7)   so do two occurrences of the table
+//   CASE WHEN customer = 7 THEN name::INTEGER END        an error depends on one contributor
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "catalog/federation.h"
+#include "plan/plan.h"
+
+namespace tercet {
+
+class ContributorTests {
+ public:
+  // `aggregate` is the last aggregate over `scan`, and defines each column once. `column_index` is the rule's
+  // column. `federation` must outlive the object.
+  ContributorTests(const PlanPtr& aggregate, PlanPtr scan, size_t column_index, const Federation& federation);
+
+  // Whether a test can put a row into several groups that differ by chosen contributors.
+  bool HasOverlappingGroups() const;
+  // Whether `predicate` reads joined rows that can repeat a row of the scan in several groups.
+  bool ReadsSeries(const ExpressionPtr& predicate) const;
+  // Whether this and `other`, an occurrence of the same table, can have the same rows but for contributors
+  // that constants select.
+  bool DiffersByContributors(const ContributorTests& other) const;
+  // Whether constants select contributors, and an expression can raise an error other than an overflow.
+  bool CanFailForContributor() const;
+
+ private:
+  struct LeafColumn {
+    PlanPtr leaf;      // a scan, constant rows, or a union of literals
+    size_t index = 0;  // in the table, or else in the leaf
+
+    auto operator<=>(const LeafColumn&) const = default;
+  };
+  using LeafColumns = std::set<LeafColumn>;
+  struct Test {
+    ExpressionPtr predicate;   // no AND, OR or NOT
+    bool is_conjunct = false;  // of a filter or a join condition
+    bool is_in_last_call = false;
+  };
+
+  void TraceNode(const PlanPtr& node);
+  void CollectTests(const ExpressionPtr& expression, bool is_conjunct, bool is_in_last_call,
+                    std::set<ExpressionPtr>& visited);
+  LeafColumns TraceValue(const ExpressionPtr& expression) const;
+  // Extends `joined_`, `lookups_`, `identifiers_` and `attributes_` by the equalities among `tests_`.
+  void FollowEqualities();
+  void FollowEquality(const LeafColumns& from, const LeafColumns& to);
+  const TableDefinition* FindTable(const PlanPtr& leaf) const;
+  // Whether `predicate` is `a = b` or its negation, and no leaf occurs on both sides.
+  bool ComparesLeaves(const ExpressionPtr& predicate) const;
+  bool CanRepeatRows(const PlanPtr& leaf) const;
+  bool CanSeparateContributors(const Test& test) const;
+  // The tests of identifiers against constants, with all columns replaced by one.
+  std::vector<ExpressionPtr> ListSelections(bool includes_exclusions) const;
+  // The constants that conjuncts equate columns of the scan with, by column index.
+  std::map<size_t, SqlValue> ListFixedColumns() const;
+
+  const Federation& federation_;
+  PlanPtr aggregate_;
+  PlanPtr scan_;
+  std::map<ColumnId, LeafColumns> origins_;
+  ColumnSet scan_copies_;  // the columns that equal one of the scan
+  std::vector<Test> tests_;
+  std::vector<ExpressionPtr> calculations_;  // the operations that are no predicates
+  std::set<ExpressionPtr> exclusions_;       // the tests of the conjuncts `a <> b` and `a NOT IN (...)`
+  LeafColumns grouped_;
+  LeafColumns identifiers_;       // the rule's column, the unique keys, and what equals them
+  LeafColumns joined_;            // equal to a value of `lookups_` or `attributes_`
+  std::set<PlanPtr> lookups_;     // the scan, and the leaves that have one row for each of its rows
+  std::set<PlanPtr> attributes_;  // the leaves that are joined by an identifier
+  bool can_fail_ = false;
+};
+
+}  // namespace tercet
