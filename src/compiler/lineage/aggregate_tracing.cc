@@ -1,5 +1,7 @@
 // The sources of the results of aggregates.
 #include <algorithm>
+#include <limits>
+#include <span>
 
 #include "compiler/lineage/equalities.h"
 #include "compiler/lineage/lineage_tracer.h"
@@ -65,9 +67,10 @@ Sources LineageTracer::TracePickedValues(const AggregateCall& call, const Identi
     if (!graph_.IsProtected(source)) continue;
     const GroupSize max_size =
         PicksValue(call) || source.is_from_small_group ? GroupSize::kSmall : GroupSize::kSingleRow;
-    if (has_threshold ||
+    if (RecordQuantile(call, scans, source.origin) || has_threshold ||
         std::min(scans.group_size, EstimateJoinedGroupSize(scans, source.origin)) <= max_size ||
-        CanSelectFewRows(call, scans.group_sources, source.origin))
+        CanSelectFewRows(call, scans.group_sources, source.origin) ||
+        CanSelectFewPositions(call, scans, source.origin))
       result[{kRowValue, source.origin, /*is_from_small_group=*/true}].Merge(resolution);
   }
   return result;
@@ -101,20 +104,65 @@ void LineageTracer::TraceSummary(const AggregateCall& call, ColumnId column, con
   Sources arguments = IsCount(call) ? Sources() : TraceValues(call.arguments);
   // A scalar subquery passes a row number on.
   for (const auto& [source, resolution] : Sources(arguments)) {
-    if (source.origin.is_row_number && source.IsDirect() && PicksValue(call) && HasHiddenCause(scans))
-      sources.insert(arguments.extract(source));
+    if (!source.origin.is_row_number || !source.IsDirect() || !HasHiddenCause(scans)) continue;
+    sources.emplace(source, resolution);
+    if (PicksValue(call)) arguments.erase(source);
   }
   const Resolution resolution = MergeExactResolutions(arguments);
   AddSummary(column, resolution, scans.group_sources, sources);
+  TraceSummaryLabels(call, column, scans);
   if (resolution.IsExact() || PicksValue(call)) return;
   std::set<ColumnId> row_scans;
   for (const Source& cause : scans.causes) {
     if (!graph_.IsReleasable(cause.origin)) row_scans.insert(cause.origin.scan_id);
   }
   if (const auto partition = links_.FindRankPartition(row_scans)) {
-    AddRowNumber(column, GetCountResolution(call), *partition, sources);
+    Resolution rank = GetCountResolution(call);
+    rank.SetPositions(PositionSelection::MakeRunningCount(
+        IsCount(call) ? 1 : factors_.TraceValue(call.arguments.at(0)).maximum,
+        std::numeric_limits<double>::infinity()));
+    AddRowNumber(column, rank, *partition, sources);
+    Sources keys;
+    for (const Source& key : *partition) keys[key] = Resolution(kVarcharType);
+    DefineNumbering(column, scans.input, keys);
     running_totals_.insert({.scan_id = column, .is_row_number = true});
   }
+}
+
+void LineageTracer::TraceSummaryLabels(const AggregateCall& call, ColumnId column,
+                                       const IdentifiedScans& scans) {
+  std::set<ColumnId> hidden_scans;
+  std::set<ColumnId> releasable_scans;
+  for (const PlanPtr& node : ListNodes(scans.input)) {
+    if (!node->inputs.empty() || node->columns.empty()) continue;
+    const Origin& origin = leaves_.at(node->columns.front().id).columns.begin()->origin;
+    (graph_.IsHidden(origin) ? hidden_scans : releasable_scans).insert(origin.scan_id);
+  }
+  if (scans.groups.empty() || releasable_scans.empty() || (!hidden_scans.empty() && !HasHiddenCause(scans)))
+    return;
+  const std::set<ColumnId> lookups = AddLookupScans(hidden_scans);
+  double match_count = 1;
+  for (const ColumnId scan : releasable_scans) {
+    if (!lookups.contains(scan)) match_count *= leaves_.at(scan).row_count;
+  }
+  for (const ColumnId scan : releasable_scans) {
+    // The result counts as one more column of constant rows in that scan.
+    const Origin label{.scan_id = scan,
+                       .column = {"", leaves_.at(scan).columns.size()},
+                       .has_few_rows = PicksValue(call) || match_count <= kFewValuesBound};
+    summary_labels_[{.scan_id = column, .is_summary = true}][{kAggregate, label}] = GetCountResolution({});
+  }
+}
+
+bool LineageTracer::RecordQuantile(const AggregateCall& call, const IdentifiedScans& scans,
+                                   const Origin& value) {
+  constexpr size_t kMaxQuantilesPerKey = 5;
+  if (!HasProperty(call.function, FunctionProperty::kQuantile)) return false;
+  const bool has_key = HasEntityKey(ListExactSources(scans.group_sources));
+  std::set<double>& fractions = quantile_fractions_[{value.column, has_key}];
+  for (const ExpressionPtr& fraction : std::span(call.arguments).subspan(1))
+    fractions.insert(FindLiteralNumber(fraction).value_or(0));
+  return fractions.size() > (has_key ? kMaxQuantilesPerKey : kFewValuesBound);
 }
 
 Resolution LineageTracer::GetCountResolution(const AggregateCall& call) {
@@ -131,7 +179,8 @@ Sources LineageTracer::TraceCall(const AggregateCall& call, ColumnId column, con
   const std::set<ColumnId> single_row_scans = ListSingleRowScans(call, grouping);
   for (const Source& source : links_.ListSourcesWithThresholds()) {
     if (single_row_scans.contains(source.origin.scan_id) ||
-        CanSelectFewRows(call, scans.group_sources, source.origin))
+        CanSelectFewRows(call, scans.group_sources, source.origin) ||
+        CanSelectFewPositions(call, scans, source.origin))
       result[{kRowValue, source.origin, /*is_from_small_group=*/true}] = Resolution(kVarcharType);
   }
   for (const auto& [source, resolution] : arguments) {
@@ -169,18 +218,23 @@ bool LineageTracer::CountsRows(const AggregateCall& call) {
   return std::ranges::all_of(call.arguments, IsColumn) || std::ranges::all_of(call.arguments, is_constant);
 }
 
-std::set<Source> LineageTracer::TraceAggregate(const PlanPtr& plan, const Aggregate& aggregate) {
-  for (const ExpressionPtr& expression : GetExpressions(Aggregate{.calls = aggregate.calls})) {
+void LineageTracer::RecordCallConditions(const AggregateCall& call) {
+  for (const ExpressionPtr& expression : GetExpressions(Aggregate{.calls = {call}})) {
     RecordPartialEqualities(expression);
-    // The difference of two calls has the rows between their conditions.
     Sources conditions = TraceValue(expression);
     std::erase_if(conditions, [](const auto& entry) { return entry.second.IsExact(); });
     MergeSources(selectors_, conditions);
   }
+}
+
+std::set<Source> LineageTracer::TraceAggregate(const PlanPtr& plan, const Aggregate& aggregate) {
+  for (const AggregateCall& call : aggregate.calls) RecordCallConditions(call);
   const std::vector<ExpressionPtr>& groups = aggregate.groups;
   IdentifiedScans scans = IdentifyScans(plan->inputs[0], groups);
   scans.includes_all |= KeepsVeryFewRows(plan->inputs[0]);
-  if (!scans.includes_all && !HasHiddenCause(scans)) row_groups_[plan] = scans.group_sources;
+  if (!scans.includes_all && !HasHiddenCause(scans) &&
+      (scans.group_size > GroupSize::kSingleRow || !options_.traces_positions))
+    row_groups_[plan] = scans.group_sources;
   std::map<ColumnId, Sources> values;
   for (size_t index = 0; index < aggregate.calls.size(); ++index) {
     const ColumnId column = plan->columns[groups.size() + index].id;

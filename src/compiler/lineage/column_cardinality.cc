@@ -18,11 +18,8 @@ std::optional<uint64_t> CountPublicValues(const Catalog& catalog, const ColumnRe
   return values.size();
 }
 
-}  // namespace
-
-bool IsSmallRange(const Range& range) { return range.maximum - range.minimum < kFewValuesBound; }
-
-bool HasFewValues(const Catalog& catalog, const ColumnReference& column, const std::string& ignored_owner) {
+bool HasFewValuesOrDates(const Catalog& catalog, const ColumnReference& column,
+                         const std::string& ignored_owner, bool admits_repeated_dates) {
   const TableDefinition& table = catalog.federation.tables.at(column.table);
   const ColumnDefinition& definition = table.columns[column.column];
   if (IsOwnerColumn(table, column.column)) return true;
@@ -33,13 +30,28 @@ bool HasFewValues(const Catalog& catalog, const ColumnReference& column, const s
     const auto& [owner, manifest] = part;
     return (owner == ignored_owner && table.owners.size() > 1) || manifest.row_bound <= kFewValuesBound ||
            manifest.columns.at(column.column).has_few_values ||
-           (IsTemporal(definition.type) && manifest.columns.at(column.column).has_repeated_dates);
+           (admits_repeated_dates && IsTemporal(definition.type) &&
+            manifest.columns.at(column.column).has_repeated_dates);
   };
   const auto manifests = catalog.manifests.find(column.table);
   if (manifests == catalog.manifests.end() || std::ranges::all_of(manifests->second, has_few_values))
     return true;
   const auto domain = catalog.GetDomain(column);
   return domain && domain->size() <= kFewValuesBound;
+}
+
+}  // namespace
+
+bool IsSmallRange(const Range& range) { return range.maximum - range.minimum < kFewValuesBound; }
+
+bool HasFewValues(const Catalog& catalog, const ColumnReference& column, const std::string& ignored_owner) {
+  return HasFewValuesOrDates(catalog, column, ignored_owner, /*admits_repeated_dates=*/true);
+}
+
+bool HasManyRepeatedDates(const Catalog& catalog, const ColumnReference& column,
+                          const std::string& ignored_owner) {
+  return HasFewValues(catalog, column, ignored_owner) &&
+         !HasFewValuesOrDates(catalog, column, ignored_owner, /*admits_repeated_dates=*/false);
 }
 
 bool CanOutgrowFewDates(const Catalog& catalog, const ColumnReference& column,
@@ -65,6 +77,40 @@ bool IsNearlyUniqueKey(const Catalog& catalog, const std::string& table, size_t 
            return owner != ignored_owner && key_bound > kFewValuesBound &&
                   key_bound > manifest.row_bound / 4 * 3;
          });
+}
+
+uint64_t BoundTableRows(const Catalog& catalog, const std::string& table) {
+  if (catalog.public_rows.contains(table) || catalog.public_statistics.contains(table))
+    return catalog.CountPublicRows(table);
+  uint64_t row_count = 0;
+  if (const auto manifests = catalog.manifests.find(table); manifests != catalog.manifests.end()) {
+    for (const auto& [owner, manifest] : manifests->second) row_count += manifest.row_bound;
+  }
+  return row_count;
+}
+
+uint64_t BoundCombinations(const Catalog& catalog, const std::string& table,
+                           const std::set<size_t>& columns) {
+  const auto rows = catalog.public_rows.find(table);
+  if (rows == catalog.public_rows.end()) return BoundTableRows(catalog, table);
+  std::set<SqlRow> combinations;
+  for (const SqlRow& row : rows->second) {
+    SqlRow combination;
+    for (const size_t column : columns) combination.push_back(row[column]);
+    combinations.insert(std::move(combination));
+  }
+  return combinations.size();
+}
+
+bool IsSmallKey(const Catalog& catalog, const ColumnReference& column) {
+  const TableDefinition& table = catalog.federation.tables.at(column.table);
+  const ColumnDefinition& definition = table.columns[column.column];
+  return IsIdentifierColumn(catalog.federation, column) &&
+         std::ranges::count(table.keys, std::vector{column.column}) > 0 && !definition.domain_values &&
+         !definition.domain_source &&
+         !(IsExactType(definition.type) &&
+           IsSmallRange(definition.range.value_or(GetTypeRange(definition.type)))) &&
+         BoundTableRows(catalog, column.table) <= kFewValuesBound * kFewValuesBound;
 }
 
 bool IsCoarsePublicColumn(const Catalog& catalog, const ColumnReference& column) {

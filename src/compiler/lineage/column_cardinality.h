@@ -15,6 +15,10 @@ bool IsSmallRange(const Range& range);
 bool HasFewValues(const Catalog& catalog, const ColumnReference& column,
                   const std::string& ignored_owner = "");
 
+// Whether HasFewValues holds only because of repeated dates.
+bool HasManyRepeatedDates(const Catalog& catalog, const ColumnReference& column,
+                          const std::string& ignored_owner);
+
 // Whether `column` is a time for which HasFewValues can become false as new days arrive.
 bool CanOutgrowFewDates(const Catalog& catalog, const ColumnReference& column,
                         const std::string& ignored_owner);
@@ -23,6 +27,16 @@ bool CanOutgrowFewDates(const Catalog& catalog, const ColumnReference& column,
 // own value of `keys[key_index]` of `table`.
 bool IsNearlyUniqueKey(const Catalog& catalog, const std::string& table, size_t key_index,
                        const std::string& ignored_owner);
+
+// A public bound on the rows of `table`; 0 if it has no snapshot.
+uint64_t BoundTableRows(const Catalog& catalog, const std::string& table);
+
+// A public bound on the combinations of the values of `columns` of `table`.
+uint64_t BoundCombinations(const Catalog& catalog, const std::string& table, const std::set<size_t>& columns);
+
+// Whether `column` is a declared key by itself, has no small domain or range, and belongs to a table so small
+// that even kFewValuesBound values of it can have few rows each.
+bool IsSmallKey(const Catalog& catalog, const ColumnReference& column);
 
 // Whether `column` is public, and has several rows per value on average, as a month has days.
 bool IsCoarsePublicColumn(const Catalog& catalog, const ColumnReference& column);

@@ -86,6 +86,16 @@ void LineageTracer::RecordBands(const ExpressionPtr& condition) {
   }
 }
 
+void LineageTracer::RecordNonlinearCall(const ExpressionPtr& call) {
+  const bool is_cast = call->kind == ExpressionKind::kCast;
+  if (IsLosslessCast(call) || (is_cast && call->type.kind == TypeKind::kDouble) ||
+      IsCallOf(call, {Function::kAdd, Function::kSubtract, Function::kMultiply, Function::kTry}))
+    return;
+  links_.RecordNonlinearCall(
+      IsCallOf(call, {Function::kDivide}) ? TraceValue(call->arguments[1]) : TraceValues(call->arguments),
+      /*is_rounding=*/is_cast || IsCallOf(call, {Function::kRound}));
+}
+
 void LineageTracer::RecordCondition(const ExpressionPtr& condition) {
   RecordBands(condition);
   RecordPartialEqualities(condition);

@@ -20,12 +20,24 @@ GroupingShape LineageTracer::DescribeGrouping(const PlanPtr& input, const std::v
     if (!options_.is_releasable(source.origin.column.table)) keys.insert(source.origin);
     shape.key_count = std::max<size_t>({shape.key_count, keys.size(), 1});
   }
+  // A date that repeats across all keys need not do so within one.
+  constexpr double kAssumedDayCount = 4096;
+  const auto is_key = [&](const Source& source) {
+    return graph_.CanNameEntity(source.origin) && graph_.HasManyValues(source.origin);
+  };
+  const auto is_repeated_date = [&](const Source& source) {
+    return source.origin.IsTableColumn() && options_.is_repeated_date(source.origin.column);
+  };
+  if (std::ranges::any_of(grouping, is_key) &&
+      std::ranges::any_of(graph_.AddEqualSources(grouping, /*requires_many_values=*/false), is_repeated_date))
+    shape.class_count = kAssumedDayCount;
   std::set<Origin> row_numbers;
   for (const ExpressionPtr& group : groups) {
     ResultCounts classes;
     bool reads_row_number = false;
     for (const auto& [source, resolution] : ExpandSummaries(input, group)) {
       if (!source.IsDirect() || resolution.IsExact() || !graph_.HasManyValues(source.origin)) continue;
+      if (source.origin.is_row_number && resolution.GetClasses().CountCombinations() == 1) continue;
       classes.Merge(resolution.GetClasses());
       reads_row_number |= source.origin.is_row_number;
       if (source.origin.is_row_number) row_numbers.insert(source.origin);
@@ -54,6 +66,43 @@ Sources LineageTracer::ExpandSummaries(const PlanPtr& input, const ExpressionPtr
   return sources;
 }
 
+Sources LineageTracer::ListLabels(const PlanPtr& input, const ExpressionPtr& group) {
+  Sources labels;
+  for (const auto& [source, resolution] : ExpandSummaries(input, group)) {
+    if (source.IsDirect() && graph_.IsReleasable(source.origin)) labels[source] = resolution;
+    if (source.origin.is_summary) MergeSources(labels, summary_labels_[source.origin]);
+  }
+  return labels;
+}
+
+void LineageTracer::TraceDigitLabels(const PlanPtr& input, const std::vector<ExpressionPtr>& groups,
+                                     std::set<Source>& grouping) {
+  struct TableLabels {
+    std::set<size_t> columns;
+    double result_count = 1;
+  };
+  std::map<std::pair<ColumnId, std::string>, TableLabels> labels_by_scan;
+  for (const ExpressionPtr& group : groups) {
+    for (const auto& [label, resolution] : ListLabels(input, group)) {
+      const Origin& origin = label.origin;
+      if (HasManyLabels(input, group, origin, resolution)) continue;
+      TableLabels& labels = labels_by_scan[{origin.scan_id, origin.column.table}];
+      labels.columns.insert(origin.column.column);
+      labels.result_count *=
+          static_cast<double>(std::min(options_.count_results(input, group), kFewValuesBound));
+    }
+  }
+  for (const auto& [scan, labels] : labels_by_scan) {
+    if (std::min(labels.result_count, leaves_.at(scan.first).row_count) <= kFewValuesBound) continue;
+    for (const Source& source : links_.ListSeparatedSources(scan.first)) {
+      if (graph_.IsProtected(source) && !graph_.IsTime(source.origin) &&
+          !graph_.IsRowIdentifier(source.origin) &&
+          (scan.second.empty() || options_.count_combinations(scan.second, labels.columns) > kFewValuesBound))
+        grouping.insert(source);
+    }
+  }
+}
+
 std::map<Source, GroupSize> LineageTracer::TraceLabels(const PlanPtr& input,
                                                        const std::vector<ExpressionPtr>& groups,
                                                        std::set<Source>& grouping) {
@@ -63,11 +112,24 @@ std::map<Source, GroupSize> LineageTracer::TraceLabels(const PlanPtr& input,
   const bool has_key = std::ranges::any_of(grouping, [&](const Source& source) {
     return !graph_.IsReleasable(source.origin) && graph_.IsIdentifier(source.origin);
   });
+  constexpr double kSmallKeyValueCount = 64;
+  double key_value_count = HasEntityKey(grouping) ? kSmallKeyValueCount : 1;
+  if (has_key) key_value_count = kFewValuesBound;
   for (const ExpressionPtr& group : groups) {
     std::map<Source, double> split;  // with the combinations of its labels
-    for (const auto& [label, resolution] : ExpandSummaries(input, group)) {
-      if (!label.IsDirect() || !graph_.IsReleasable(label.origin)) continue;
-      const std::set<Source> separated = links_.ListSeparatedSources(label.origin.scan_id);
+    for (const auto& [label, resolution] : ListLabels(input, group)) {
+      const ColumnId scan_id = label.origin.scan_id;
+      std::set<Source> other_grouping = grouping;
+      std::erase_if(other_grouping, [&](const Source& source) { return source.origin.scan_id == scan_id; });
+      std::set<Source> separated =
+          links_.ListSeparatedSources(scan_id, /*counts_matches=*/true, HasEntityKey(other_grouping));
+      // Unless a key has one row of the label's scan, it can have a threshold for each of its values.
+      for (const Source& bounded : links_.ListBoundedSources(label.origin)) {
+        if (!AddLookupScans({bounded.origin.scan_id}).contains(scan_id)) separated.insert(bounded);
+      }
+      // A count per declared key tells no more than that key.
+      if (label.use == kAggregate)
+        std::erase_if(separated, [&](const Source& source) { return !graph_.IsProtected(source); });
       // However few its values are, a label that equals a row number is one.
       for (const Source& equal : graph_.AddEqualSources({label}, /*requires_many_values=*/false)) {
         if (equal.origin.is_row_number && resolution.IsExact()) grouping.insert(equal);
@@ -95,7 +157,7 @@ std::map<Source, GroupSize> LineageTracer::TraceLabels(const PlanPtr& input,
     // Such labels of a hidden unique key can be its digits.
     for (const auto& [source, combination_count] : split) {
       if (!graph_.IsProtected(source) || !graph_.IsRowIdentifier(source.origin)) continue;
-      double& count = label_counts.emplace(source, has_key ? kFewValuesBound : 1).first->second;
+      double& count = label_counts.emplace(source, key_value_count).first->second;
       count *= std::min(static_cast<double>(options_.count_results(input, group)), combination_count);
       if (count > kFewValuesBound) labeled[source] = GroupSize::kSingleRow;
     }
@@ -138,11 +200,15 @@ IdentifiedScans LineageTracer::IdentifyScans(const PlanPtr& input, const std::ve
   }
   std::set<Source> grouping = ListExactSources(group_sources);
   std::map<Source, GroupSize> labeled_sources = TraceLabels(input, groups, grouping);
+  TraceDigitLabels(input, groups, grouping);
   IdentifiedScans scans{.grouped = graph_.ListScansWithUniqueKey(grouping, /*requires_many_values=*/false),
                         .causes = graph_.ListProtectedSources(grouping),
                         .group_size = EstimateGroupSize(DescribeGrouping(input, groups, grouping)),
                         .group_sources = std::move(group_sources),
-                        .labeled_sources = std::move(labeled_sources)};
+                        .labeled_sources = std::move(labeled_sources),
+                        .input = input};
+  for (const ExpressionPtr& group : groups) scans.groups.push_back(DescribeGroup(input, group));
+  scans.includes_all = GroupsByPositions(scans);
   for (const Source& source : scans.causes) scans.grouped.insert(source.origin.scan_id);
   for (const auto& [source, resolution] : scans.group_sources) {
     if (!source.IsDirect() || !source.origin.is_row_number) continue;
@@ -225,6 +291,32 @@ GroupSize LineageTracer::EstimateJoinedGroupSize(const IdentifiedScans& scans, c
     }
   }
   return size;
+}
+
+bool LineageTracer::HasEntityKey(const std::set<Source>& grouping) const {
+  return std::ranges::any_of(graph_.AddEqualSources(grouping, /*requires_many_values=*/false),
+                             [&](const Source& source) { return graph_.CanNameEntity(source.origin); });
+}
+
+TracedGroup LineageTracer::DescribeGroup(const PlanPtr& input, const ExpressionPtr& group) {
+  TracedGroup result{ExpandSummaries(input, group),
+                     static_cast<double>(std::max<uint64_t>(options_.count_results(input, group), 1)),
+                     Intersects(GetColumns(group), united_constants_)};
+  double combination_count = result.reads_united_constants ? result.result_count : 1;
+  for (const auto& [source, resolution] : Sources(result.sources)) {
+    if (source.use != kRowSelector)
+      combination_count *= graph_.HasManyValues(source.origin) ? result.result_count : kFewValuesBound;
+    if (!source.origin.is_summary) continue;
+    // A result per position, over all keys, is a label of that position.
+    const Sources& summarized = summarized_groups_[source.origin];
+    if (HasEntityKey(ListExactSources(summarized))) continue;
+    for (const auto& [number, positions] : summarized) {
+      if (number.origin.is_row_number && !numberings_[number.origin].keys.empty())
+        result.sources[number].Merge(positions);
+    }
+  }
+  result.result_count = std::min(result.result_count, combination_count);
+  return result;
 }
 
 bool LineageTracer::HasHiddenCause(const IdentifiedScans& scans) const {

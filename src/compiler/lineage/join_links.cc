@@ -18,6 +18,19 @@ void JoinLinks::RecordTest(const Sources& operands, bool is_inequality) {
   if (link.scans.size() > 1) links_.push_back(std::move(link));
 }
 
+void JoinLinks::RecordNonlinearCall(const Sources& operands, bool is_rounding) {
+  NonlinearCall call{.is_rounding = is_rounding};
+  for (const auto& [source, resolution] : operands) {
+    if (source.use == SourceUse::kRowSelector) continue;
+    if (graph_.IsReleasable(source.origin)) {
+      call.thresholds.insert(source.origin);
+      call.scans.insert(source.origin.scan_id);
+    }
+    if (graph_.IsProtected(source) && resolution.IsExact()) call.values.insert(source);
+  }
+  if (!call.values.empty() && !call.scans.empty()) nonlinear_calls_.push_back(std::move(call));
+}
+
 std::set<ColumnId> JoinLinks::ListConnectedScans(ColumnId scan_id) const {
   std::set<ColumnId> scans = {scan_id};
   for (size_t known_count = 0; std::exchange(known_count, scans.size()) < scans.size();) {
@@ -34,7 +47,8 @@ std::set<ColumnId> JoinLinks::ListConnectedScans(ColumnId scan_id) const {
   return scans;
 }
 
-std::set<Source> JoinLinks::ListSeparatedSources(ColumnId scan_id, bool counts_matches) const {
+std::set<Source> JoinLinks::ListSeparatedSources(ColumnId scan_id, bool counts_matches,
+                                                 bool is_per_key) const {
   const std::set<ColumnId> scans = ListConnectedScans(scan_id);
   Sources equated;  // several tests can read the digits of one column
   std::map<Source, size_t> inequality_counts;
@@ -68,11 +82,38 @@ std::set<Source> JoinLinks::ListSeparatedSources(ColumnId scan_id, bool counts_m
     return keys;
   // Beside an equality of keys, an inequality only filters the matches.
   if (std::ranges::any_of(separated, has_many_values)) return separated;
+  // The rows before each day are an ordinary report, and so is a rounded conversion by each day's rate.
+  const auto is_time = [&](const Source& source) { return graph_.IsTime(source.origin); };
+  const auto has_thresholds = [&](const Source& source) {
+    return counts_matches && (is_per_key || !is_time(source));
+  };
+  const bool is_joined_by_time = std::ranges::any_of(std::views::keys(equated), is_time) ||
+                                 std::ranges::any_of(std::views::keys(inequality_counts), is_time);
   for (const auto& [source, count] : inequality_counts) {
-    // The rows before each day are an ordinary report.
-    if (count > 1 || (counts_matches && !graph_.IsTime(source.origin))) separated.insert(source);
+    if (count > 1 || has_thresholds(source)) separated.insert(source);
+  }
+  for (const NonlinearCall& call : nonlinear_calls_) {
+    if (Intersects(call.scans, scans) && !(call.is_rounding && is_joined_by_time))
+      std::ranges::copy_if(call.values, std::inserter(separated, separated.end()), has_thresholds);
   }
   return separated;
+}
+
+std::set<Source> JoinLinks::ListBoundedSources(const Origin& threshold) const {
+  std::set<Source> bounded;
+  const auto is_threshold = [&](const Source& source) { return source.origin == threshold; };
+  for (const Link& link : links_) {
+    if (link.is_inequality && std::ranges::any_of(std::views::keys(link.operands), is_threshold))
+      bounded.merge(ListExactSources(link.operands));
+  }
+  for (const NonlinearCall& call : nonlinear_calls_) {
+    if (!call.is_rounding && call.thresholds.contains(threshold))
+      bounded.insert(call.values.begin(), call.values.end());
+  }
+  std::erase_if(bounded, [&](const Source& source) {
+    return !graph_.IsProtected(source) || graph_.IsTime(source.origin);
+  });
+  return bounded;
 }
 
 std::set<Source> JoinLinks::ListSourcesWithThresholds() const {
@@ -88,6 +129,16 @@ std::set<Source> JoinLinks::ListSourcesWithThresholds() const {
     });
   }
   return compared;
+}
+
+std::set<Origin> JoinLinks::ListTestedOrigins(const Origin& origin) const {
+  std::set<Origin> tested;
+  for (const Link& link : links_) {
+    std::set<Origin> origins;
+    for (const Source& source : std::views::keys(link.operands)) origins.insert(source.origin);
+    if (origins.erase(origin) > 0) tested.merge(origins);
+  }
+  return tested;
 }
 
 std::optional<std::set<Source>> JoinLinks::FindRankPartition(const std::set<ColumnId>& scans) const {

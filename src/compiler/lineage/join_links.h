@@ -20,16 +20,26 @@ class JoinLinks {
 
   // `operands` are the sources of the arguments of one test, such as a comparison or LIKE.
   void RecordTest(const Sources& operands, bool is_inequality);
+  // `operands` are the sources of a function that is not linear, such as least(amount, k). Its sums for
+  // adjacent values of k differ by the rows between them, as under an inequality.
+  void RecordNonlinearCall(const Sources& operands, bool is_rounding);
 
   // The columns of hidden tables whose values a column of the releasable scan `scan_id` can tell apart.
   // Without `counts_matches`, one inequality tells only an extreme.
-  std::set<Source> ListSeparatedSources(ColumnId scan_id, bool counts_matches = true) const;
+  // With `is_per_key`, the groups are also those of a key, so that one inequality separates times too.
+  std::set<Source> ListSeparatedSources(ColumnId scan_id, bool counts_matches = true,
+                                        bool is_per_key = false) const;
+  // The protected columns, other than times, that an inequality or a nonlinear call combines with
+  // `threshold`.
+  std::set<Source> ListBoundedSources(const Origin& threshold) const;
   // The protected columns, other than times, that an inequality compares with many constant or releasable
   // values, so that the number of matches gives their value.
   std::set<Source> ListSourcesWithThresholds() const;
   // If an inequality relates the rows of one of `scans` to those of another scan, so that an aggregate of the
   // matches can number them: the columns with many values within which it does.
   std::optional<std::set<Source>> FindRankPartition(const std::set<ColumnId>& scans) const;
+  // The origins that a test across scans reads together with `origin`.
+  std::set<Origin> ListTestedOrigins(const Origin& origin) const;
 
  private:
   struct Link {
@@ -37,12 +47,19 @@ class JoinLinks {
     std::set<ColumnId> scans;
     bool is_inequality = false;
   };
+  struct NonlinearCall {
+    std::set<Source> values;      // protected
+    std::set<Origin> thresholds;  // releasable
+    std::set<ColumnId> scans;     // of those
+    bool is_rounding = false;
+  };
 
   // `scan_id`, and the releasable scans that tests of releasable columns with many values connect with it.
   std::set<ColumnId> ListConnectedScans(ColumnId scan_id) const;
 
   const SourceGraph& graph_;
   std::vector<Link> links_;
+  std::vector<NonlinearCall> nonlinear_calls_;
 };
 
 }  // namespace tercet::lineage

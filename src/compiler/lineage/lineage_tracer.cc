@@ -31,6 +31,8 @@ std::set<Source> LineageTracer::TracePlan(const PlanPtr& plan) {
   }
   const std::vector<PlanColumn>& columns = plan->columns;
   factors_.DefineColumns(plan);
+  known_values_.DefineColumns(plan);
+  ClassifyOutputs(plan);
   InheritRowGroups(plan);
   if (plan->inputs.empty()) {
     TraceLeaf(plan);
@@ -105,6 +107,21 @@ void LineageTracer::InheritRowGroups(const PlanPtr& plan) {
   row_groups_[plan] = std::move(group_sources);
 }
 
+void LineageTracer::ClassifyOutputs(const PlanPtr& plan) {
+  const auto calls = ListCalls(plan);
+  if (!calls.empty() &&
+      !std::ranges::all_of(std::views::keys(ListScannedColumns(plan)), options_.is_releasable)) {
+    for (const auto& [call, column] : calls) hidden_results_.insert(column.id);
+  }
+  if (plan->GetIf<Project>() != nullptr || plan->GetIf<Aggregate>() != nullptr) {
+    for (const auto& [column, definition] : GetDefinitions(plan)) {
+      if (Intersects(GetColumns(definition), united_constants_)) united_constants_.insert(column);
+    }
+  }
+  if (plan->GetIf<Union>() != nullptr && ListScannedColumns(plan).empty())
+    united_constants_.merge(GetColumns(plan));
+}
+
 void LineageTracer::TraceLeaf(const PlanPtr& plan) {
   const auto* scan = plan->GetIf<Scan>();
   const bool has_few_rows = scan == nullptr && plan->GetIf<Values>()->rows.size() <= kFewValuesBound;
@@ -115,9 +132,14 @@ void LineageTracer::TraceLeaf(const PlanPtr& plan) {
     const Origin origin{plan->columns.front().id, column, /*is_row_number=*/false, has_few_rows};
     const auto& [id, type] = plan->columns[index];
     sources_[id] = {{{kRowValue, origin}, Resolution(type)}};
-    if (scan != nullptr)
-      factors_.DefineColumn(
-          id, options_.bound_chosen_values(column).value_or(DescribeHiddenFactor(origin, type)));
+    Leaf& leaf = leaves_[origin.scan_id];
+    leaf.columns.insert({kRowValue, origin});
+    leaf.row_count = static_cast<double>(std::max<uint64_t>(
+        1, scan == nullptr ? plan->GetIf<Values>()->rows.size() : options_.count_rows(scan->table)));
+    if (scan == nullptr) continue;
+    factors_.DefineColumn(id,
+                          options_.bound_chosen_values(column).value_or(DescribeHiddenFactor(origin, type)));
+    known_values_.DefineColumn(id, options_.list_public_values(column));
   }
 }
 
@@ -168,6 +190,7 @@ Sources LineageTracer::TraceValue(const ExpressionPtr& expression) {
                             Function::kIsNull, Function::kIsNotNull});
   if (expression->type == kBooleanType && !is_connective)
     links_.RecordTest(TraceValues(arguments), IsOrderComparison(expression));
+  if (expression->type != kBooleanType && !is_connective) RecordNonlinearCall(expression);
   Sources sources;
   for (size_t index = 0; index < arguments.size(); ++index) {
     const bool is_comparison =
@@ -176,8 +199,11 @@ Sources LineageTracer::TraceValue(const ExpressionPtr& expression) {
     for (const auto& [source, resolution] : TraceValue(arguments[index])) {
       const ComparedOperand operand =
           is_comparison ? ClassifyOperand(arguments[1 - index], source.origin) : ComparedOperand::kOther;
-      sources[source].Merge(
-          resolution.ApplyCall(expression, index, FindScaling(expression, index, source), operand));
+      Resolution result =
+          resolution.ApplyCall(expression, index, FindScaling(expression, index, source), operand);
+      if (source.origin.is_row_number && source.IsDirect())
+        result.SetPositions(TracePositions(expression, index, source.origin, resolution.GetPositions()));
+      sources[source].Merge(result);
     }
   }
   return expression_sources_[expression] = sources;

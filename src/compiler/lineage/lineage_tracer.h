@@ -18,6 +18,35 @@ bool PicksValue(const AggregateCall& call);
 // Whether a limit leaves `plan` at most kMaxExposedRowCount rows.
 bool KeepsVeryFewRows(const PlanPtr& plan);
 
+struct TracedGroup {
+  Sources sources;
+  double result_count = 1;  // at most
+  bool reads_united_constants = false;
+};
+
+// What a row number counts.
+struct RowNumbering {
+  std::set<ColumnId> scans;      // the hidden scans whose single rows it numbers
+  std::set<std::string> tables;  // of `scans`
+  std::set<Origin> partition;
+  std::set<Source> keys;                   // the columns of `partition` that can name an entity
+  std::set<Origin> operands;               // that expressions combine the number with
+  std::set<ColumnReference> sort_columns;  // of the partition and the order
+  bool can_merge_keys = false;             // the partition is a function of a key
+  std::set<Origin> picked_values;          // that its call copies from one row to the whole partition
+  bool has_variable_offset = false;
+  std::set<double> offsets;  // of the rows that its call reads
+};
+
+// Which partitions of a row number the groups of an aggregate tell apart, by increasing strictness.
+enum class PartitionExposure {
+  kNone,         // each group has the rows of many keys
+  kCategory,     // the partitions are large
+  kPossibleKey,  // the partitions are keys, and a group may be a label of one
+  kSmallKey,     // each group lies in one partition, of a key with few values
+  kKey,
+};
+
 // The scans of which each group of an aggregate or a window holds a single row, or a single protected value.
 struct IdentifiedScans {
   bool includes_all = false;
@@ -27,6 +56,8 @@ struct IdentifiedScans {
   Sources group_sources;
   // The hidden columns whose values the groups' labels separate, with the size of those groups.
   std::map<Source, GroupSize> labeled_sources;
+  PlanPtr input;
+  std::vector<TracedGroup> groups;
 };
 
 // Works on a tree in which each column is defined once.
@@ -44,10 +75,17 @@ class LineageTracer {
   std::map<ColumnReference, Selectivity> ListSelectedColumns();
 
  private:
+  struct Leaf {
+    std::set<Source> columns;
+    double row_count = 0;  // at most
+  };
+
   // lineage_tracer.cc
 
   // Each row of `plan` stands for one group of each of its inputs.
   void InheritRowGroups(const PlanPtr& plan);
+  // Adds the outputs of `plan` to `hidden_results_` and `united_constants_`.
+  void ClassifyOutputs(const PlanPtr& plan);
   void TraceLeaf(const PlanPtr& plan);
   // The recipient may know an identifier, and divide by it.
   Factor DescribeHiddenFactor(const Origin& origin, const SqlType& type) const;
@@ -74,6 +112,8 @@ class LineageTracer {
                                                   const ExpressionPtr& right_operand);
   // Two inequalities between the same columns can confine one to a narrow band around the other.
   void RecordBands(const ExpressionPtr& condition);
+  // Does nothing if `call` is linear in each of its arguments.
+  void RecordNonlinearCall(const ExpressionPtr& call);
   void RecordCondition(const ExpressionPtr& condition);
 
   // group_tracing.cc
@@ -83,6 +123,11 @@ class LineageTracer {
   // The sources of `group`. A result of an aggregate or a window with many values separates the rows as the
   // groups that it was computed from do.
   Sources ExpandSummaries(const PlanPtr& input, const ExpressionPtr& group);
+  // The sources of `group` that the recipient knows or chooses.
+  Sources ListLabels(const PlanPtr& input, const ExpressionPtr& group);
+  // Adds to `grouping` the protected columns whose digits several labels with few values can be.
+  void TraceDigitLabels(const PlanPtr& input, const std::vector<ExpressionPtr>& groups,
+                        std::set<Source>& grouping);
   // Finds the hidden columns that `groups` separate by labels of releasable tables, and adds the protected
   // ones to `grouping`.
   std::map<Source, GroupSize> TraceLabels(const PlanPtr& input, const std::vector<ExpressionPtr>& groups,
@@ -100,6 +145,8 @@ class LineageTracer {
   bool CanSelectFewRows(const AggregateCall& call, const Sources& group_sources, const Origin& value);
   // How many rows of the scan of `value` remain per value of another scan's grouping column.
   GroupSize EstimateJoinedGroupSize(const IdentifiedScans& scans, const Origin& value) const;
+  bool HasEntityKey(const std::set<Source>& grouping) const;
+  TracedGroup DescribeGroup(const PlanPtr& input, const ExpressionPtr& group);
   bool HasHiddenCause(const IdentifiedScans& scans) const;
   // An exact function of a protected column is a bucket if it has few results.
   Sources TraceGroup(const PlanPtr& input, const ExpressionPtr& group);
@@ -123,11 +170,43 @@ class LineageTracer {
   // Adds to `sources` how the result `column` of `call` tells its groups apart.
   void TraceSummary(const AggregateCall& call, ColumnId column, const IdentifiedScans& scans,
                     Sources& sources);
+  // Records that the result `column` of `call` is a label of the releasable rows that it summarizes.
+  void TraceSummaryLabels(const AggregateCall& call, ColumnId column, const IdentifiedScans& scans);
+  // Records the quantile of `value` that `call` picks. Returns whether the query's quantiles can together be
+  // most rows of a group.
+  bool RecordQuantile(const AggregateCall& call, const IdentifiedScans& scans, const Origin& value);
   // That of a count, or of a sum that counts each row with a weight.
   Resolution GetCountResolution(const AggregateCall& call);
   Sources TraceCall(const AggregateCall& call, ColumnId column, const IdentifiedScans& scans);
+  // The difference of two calls has the rows between their conditions.
+  void RecordCallConditions(const AggregateCall& call);
   bool CountsRows(const AggregateCall& call);
   std::set<Source> TraceAggregate(const PlanPtr& plan, const Aggregate& aggregate);
+
+  // row_number_tracing.cc
+
+  // `column` numbers the rows of `input` that have equal values of `partition`.
+  RowNumbering& DefineNumbering(ColumnId column, const PlanPtr& input, const Sources& partition);
+  // The positions of `number` that `call` separates, given those of its argument `argument_index`.
+  PositionSelection TracePositions(const ExpressionPtr& call, size_t argument_index, const Origin& number,
+                                   const PositionSelection& argument);
+  // `scans`, and the scans that are joined to them by their own unique key.
+  std::set<ColumnId> AddLookupScans(std::set<ColumnId> scans) const;
+  // Whether `group` reads anything but the numbered rows.
+  bool IsLabel(const TracedGroup& group, const RowNumbering& numbering) const;
+  // How many values of a threshold the groups can tell apart.
+  double CountOperandValues(const RowNumbering& numbering, const IdentifiedScans& scans);
+  PartitionExposure ClassifyPartitions(const RowNumbering& numbering, const IdentifiedScans& scans,
+                                       const Sources& call_sources) const;
+  // The combinations of the groups that read `number`; with `counts_labels`, also of all labels.
+  double CountGroupsOfNumber(const Source& number, const IdentifiedScans& scans, bool counts_labels);
+  // `uses` are the sources of the conditions, groups and arguments.
+  bool HasNarrowPositions(const Source& number, const Sources& uses, const IdentifiedScans& scans,
+                          PartitionExposure exposure);
+  // Whether the groups stand for single positions of a row number, by functions or by labels of it.
+  bool GroupsByPositions(const IdentifiedScans& scans);
+  // Whether the uses of row numbers can confine `call` to a few rows of `value` in a group.
+  bool CanSelectFewPositions(const AggregateCall& call, const IdentifiedScans& scans, const Origin& value);
 
   // window_tracing.cc
 
@@ -135,6 +214,7 @@ class LineageTracer {
   std::set<Source> ListPartitionKeys(const Window& window);
   // The buckets that make the result of `call` over a moving frame coarse.
   Resolution GetWindowResolution(const WindowCall& window_call, const PlanColumn& column);
+  PositionSelection GetWindowPositions(const WindowCall& window_call);
   // A result over a moving frame tells all rows apart, unless it is shown to be coarser.
   void TraceMovingCall(const PlanPtr& plan, const WindowCall& window_call, const PlanColumn& column);
   void TraceWindow(const PlanPtr& plan, const Window& window);
@@ -143,6 +223,14 @@ class LineageTracer {
   const LineageOptions& options_;
   JoinLinks links_;
   FactorTracer factors_;
+  KnownValueTracer known_values_;
+  std::map<ColumnId, Leaf> leaves_;  // by scan ID
+  ColumnSet hidden_results_;         // of the calls whose input reads a hidden table
+  ColumnSet united_constants_;       // the columns that are computed from a union of literals
+  std::map<Origin, RowNumbering> numberings_;
+  std::map<Origin, Sources> summary_labels_;  // by summary
+  // The fractions of all quantiles, by column and by whether the groups have a key.
+  std::map<std::pair<ColumnReference, bool>, std::set<double>> quantile_fractions_;
   std::map<ColumnId, Sources> sources_;
   std::map<ExpressionPtr, Sources> expression_sources_;  // expressions share their arguments
   // A row number's partition columns with many values.

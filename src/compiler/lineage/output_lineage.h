@@ -13,6 +13,7 @@
 
 #include "catalog/federation.h"
 #include "compiler/lineage/factors.h"
+#include "compiler/lineage/known_values.h"
 #include "compiler/lineage/value_selection.h"
 #include "plan/plan.h"
 
@@ -52,11 +53,27 @@ struct LineageOptions {
   // The bounds of a column whose values are public, or the recipient's choice.
   std::function<std::optional<lineage::Factor>(const ColumnReference&)> bound_chosen_values =
       [](const ColumnReference&) { return std::nullopt; };
+  // The values of a public column.
+  std::function<lineage::KnownValues(const ColumnReference&)> list_public_values =
+      [](const ColumnReference&) { return std::nullopt; };
+  // A public bound on the rows of `table`.
+  std::function<uint64_t(const std::string& table)> count_rows = [](const std::string&) {
+    return UINT64_MAX;
+  };
+  // A public bound on the combinations of the values of `columns` of `table`.
+  std::function<uint64_t(const std::string& table, const std::set<size_t>& columns)> count_combinations =
+      [](const std::string&, const std::set<size_t>&) { return UINT64_MAX; };
+  // Whether a column would be protected, but for its repeated dates.
+  ColumnPredicate is_repeated_date = [](const ColumnReference&) { return false; };
+  // IsSmallKey, of a hidden table.
+  ColumnPredicate is_small_key = [](const ColumnReference&) { return false; };
   // Whether a public column has several rows per value.
   ColumnPredicate is_coarse_label = [](const ColumnReference&) { return false; };
   // Whether a group per result of an aggregate counts as that aggregate's group, unless count_results is
   // small.
   bool expands_summaries = false;
+  // Whether the ranges of row numbers are judged. That needs has_many_values, to tell keys from categories.
+  bool traces_positions = false;
   // AdmitsLargeCount.
   std::function<bool(const ExpressionPtr& condition, const PlanColumn& count)> admits_large_count =
       [](const ExpressionPtr&, const PlanColumn&) { return true; };

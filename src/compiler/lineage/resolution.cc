@@ -150,6 +150,7 @@ void Resolution::Merge(const Resolution& other) {
   residues_.Merge(other.residues_);
   classes_.Merge(other.classes_);
   selection_.Merge(other.selection_);
+  positions_.Merge(other.positions_);
 }
 
 Resolution Resolution::Coarsen() const {

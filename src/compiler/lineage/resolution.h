@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "compiler/lineage/position_selection.h"
 #include "compiler/lineage/value_selection.h"
 #include "plan/expression.h"
 
@@ -50,6 +51,9 @@ class Resolution {
   bool IsWholeColumn() const { return IsExact() && IsIdentity() && selection_.IsUnconditional(); }
   // The buckets, remainders and comparisons that made the value coarse. The counts of buckets are estimates.
   const ResultCounts& GetClasses() const { return classes_; }
+  // Only a row number has positions. ApplyCall leaves them unchanged.
+  const PositionSelection& GetPositions() const { return positions_; }
+  void SetPositions(PositionSelection positions) { positions_ = std::move(positions); }
   // Becomes the resolution of this value and `other` together.
   void Merge(const Resolution& other);
   // The resolution of `call`, given that this is the one of its argument `argument_index`. An unknown
@@ -82,6 +86,7 @@ class Resolution {
   ResultCounts residues_;  // each low-order part that was taken, such as `x % 10` or `day(x)`
   ResultCounts classes_;
   ValueSelection selection_;
+  PositionSelection positions_;
 };
 
 }  // namespace tercet

@@ -23,6 +23,11 @@ bool SourceGraph::IsReleasable(const Origin& origin) const {
   return origin.IsScanColumn() && (!IsPrivate(origin) || options_.is_releasable(origin.column.table));
 }
 
+bool SourceGraph::CanNameEntity(const Origin& origin) const {
+  return IsPrivate(origin) && !IsTime(origin) &&
+         (HasManyValues(origin) || options_.is_small_key(origin.column));
+}
+
 bool SourceGraph::IsProtected(const Source& source) const {
   return source.use == SourceUse::kRowValue && source.origin.IsTableColumn() &&
          options_.is_protected(source.origin.column);

@@ -21,6 +21,9 @@ class SourceGraph {
   bool IsPrivate(const Origin& origin) const;
   // Whether `origin` is a column of constant rows, or of a table of which the recipient may see every row.
   bool IsReleasable(const Origin& origin) const;
+  bool IsHidden(const Origin& origin) const { return origin.IsTableColumn() && !IsReleasable(origin); }
+  // Whether a value of `origin` can stand for one entity with few rows, such as a customer.
+  bool CanNameEntity(const Origin& origin) const;
   // Whether `source` is a row value of a protected column.
   bool IsProtected(const Source& source) const;
   bool IsTime(const Origin& origin) const;

@@ -10,6 +10,34 @@ namespace tercet::lineage {
 
 using enum SourceUse;
 
+namespace {
+
+double CountFrameRows(const WindowFrame& frame) {
+  if (!frame.start || !frame.end || frame.is_range) return std::numeric_limits<double>::infinity();
+  return static_cast<double>(*frame.end) - static_cast<double>(*frame.start) + 1;
+}
+
+bool PicksSameRowInEachFrame(const WindowCall& window_call) {
+  const auto& [call, frame] = window_call;
+  if (call.function == Function::kLastValue) return !frame.end;
+  return (call.function == Function::kFirstValue || call.function == Function::kNthValue) && !frame.start;
+}
+
+// The distances from the current row, or from the frame's start, at which `window_call` reads rows.
+// Empty if they are no literals.
+std::set<double> ListOffsets(const WindowCall& window_call) {
+  const auto& [call, frame] = window_call;
+  if (call.function == Function::kLag || call.function == Function::kLead ||
+      call.function == Function::kNthValue) {
+    const std::optional<double> offset = call.arguments.size() > 1 ? FindLiteralNumber(call.arguments[1]) : 1;
+    if (!offset) return {};
+    return {call.function == Function::kLag ? -*offset : *offset};
+  }
+  return {static_cast<double>(frame.start.value_or(0)), static_cast<double>(frame.end.value_or(0))};
+}
+
+}  // namespace
+
 std::set<Source> LineageTracer::ListPartitionKeys(const Window& window) {
   std::set<Source> keys;
   for (const auto& [source, resolution] : TraceValues(window.partitions)) {
@@ -34,6 +62,21 @@ Resolution LineageTracer::GetWindowResolution(const WindowCall& window_call, con
   return IsNumberType(column.type) ? GetCountResolution(call) : Resolution(column.type);
 }
 
+PositionSelection LineageTracer::GetWindowPositions(const WindowCall& window_call) {
+  const auto& [call, frame] = window_call;
+  if (call.function == Function::kPercentRank || call.function == Function::kCumeDist)
+    return PositionSelection::MakeDataDependent();
+  if (GetDefinition(call.function).kind != FunctionKind::kAggregate)
+    return PositionSelection::MakeRowNumber(1);
+  const bool is_sum = call.function == Function::kSum || call.function == Function::kCountIf;
+  if (!IsCount(call) && (!is_sum || !ListExactSources(TraceValues(call.arguments)).empty()))
+    return PositionSelection::MakeDataDependent();
+  const double step = is_sum ? factors_.TraceValue(call.arguments[0]).maximum : 1;
+  if ((frame.start && frame.end) || call.filter || (is_sum && !GetColumns(call.arguments[0]).empty()))
+    return PositionSelection::MakeRunningCount(step, CountFrameRows(frame));
+  return PositionSelection::MakeRowNumber(step);
+}
+
 void LineageTracer::TraceMovingCall(const PlanPtr& plan, const WindowCall& window_call,
                                     const PlanColumn& column) {
   const Window& window = *plan->GetIf<Window>();
@@ -41,21 +84,42 @@ void LineageTracer::TraceMovingCall(const PlanPtr& plan, const WindowCall& windo
   Sources& sources = sources_[column.id] = TraceValues(call.arguments);
   const std::vector<ExpressionPtr> keys = GetExpressions(Window{window.partitions, window.order});
   AddSelectors({column}, keys);
+  Sources partition_sources;
+  for (const ExpressionPtr& key : window.partitions)
+    MergeSources(partition_sources, ExpandSummaries(plan->inputs[0], key));
+  RowNumbering& numbering = DefineNumbering(column.id, plan->inputs[0], partition_sources);
+  numbering.offsets = ListOffsets(window_call);
+  numbering.has_variable_offset = numbering.offsets.empty();
+  for (const Source& source : ListExactSources(TraceValues(keys)))
+    numbering.sort_columns.insert(source.origin.column);
+  if (PicksSameRowInEachFrame(window_call)) {
+    for (const Source& source : ListExactSources(sources)) numbering.picked_values.insert(source.origin);
+  }
+  const auto add_number = [&](Resolution number, PositionSelection positions,
+                              const std::set<Source>& columns) {
+    number.SetPositions(std::move(positions));
+    AddRowNumber(column.id, number, columns, sources);
+  };
   // It is one of its argument's values.
   if (PicksValue(call)) {
+    if (!numbering.keys.empty()) add_number({}, {}, {});
     // Over a union, it can be another input's, as in an ASOF join.
     for (size_t index = 0; index < keys.size(); ++index)
       links_.RecordTest(TraceValue(keys[index]), /*is_inequality=*/index >= window.partitions.size());
     return;
   }
   const std::set<Source> partition = ListPartitionKeys(window);
-  const bool is_per_entity = std::ranges::any_of(
-      partition, [&](const Source& source) { return graph_.IsIdentifier(source.origin); });
+  const bool is_per_entity =
+      std::ranges::any_of(partition,
+                          [&](const Source& source) { return graph_.IsIdentifier(source.origin); }) ||
+      std::ranges::any_of(numbering.keys,
+                          [&](const Source& key) { return graph_.HasManyValues(key.origin); });
   const std::vector<ExpressionPtr> order = GetExpressions(Window{{}, window.order});
   if (call.function == Function::kNtile) {
     const double tile_count = FindLiteralNumber(call.arguments.at(0)).value_or(kFewValuesBound + 1);
     if (tile_count <= kFewValuesBound && !is_per_entity)
-      return AddRowNumber(column.id, Resolution().Classify(MakeColumn(column), tile_count), {}, sources);
+      return add_number(Resolution().Classify(MakeColumn(column), tile_count),
+                        PositionSelection::MakeTiles(MakeColumn(column), tile_count), {});
   }
   const bool has_frame = GetDefinition(call.function).kind == FunctionKind::kAggregate;
   const bool is_positional = has_frame ? !frame.is_range && (frame.start || frame.end)
@@ -75,11 +139,13 @@ void LineageTracer::TraceMovingCall(const PlanPtr& plan, const WindowCall& windo
     return AddSummary(column.id, resolution, group_sources, sources);
   }
   // A count or a sum of flags over a short frame has few values.
-  if (has_frame && frame.start && frame.end && !frame.is_range &&
-      !MergeExactResolutions(TraceValues(call.arguments)).IsExact() && IsNumberType(column.type) &&
-      static_cast<double>(*frame.end) - static_cast<double>(*frame.start) < kFewValuesBound)
+  if (has_frame && CountFrameRows(frame) <= kFewValuesBound &&
+      !MergeExactResolutions(TraceValues(call.arguments)).IsExact() && IsNumberType(column.type)) {
+    // Those can still number the few rows of a key.
+    if (!numbering.keys.empty()) add_number({}, GetWindowPositions(window_call), {});
     return;
-  AddRowNumber(column.id, resolution, partition, sources);
+  }
+  add_number(resolution, GetWindowPositions(window_call), partition);
   const bool is_count = !has_frame || IsCount(call) || GetColumns(call.arguments.at(0)).empty();
   if (is_count && is_positional && window.partitions.empty()) {
     for (const Source& source : ListExactSources(TraceColumns(plan->inputs[0])))
@@ -89,7 +155,18 @@ void LineageTracer::TraceMovingCall(const PlanPtr& plan, const WindowCall& windo
 }
 
 void LineageTracer::TraceWindow(const PlanPtr& plan, const Window& window) {
-  MergeSources(selectors_, TraceValues(GetExpressions(Window{{}, window.order})));
+  for (const SortKey& key : window.order) {
+    Sources sources = TraceValue(key.expression);
+    // An order of row numbers among other values compares them, as in an ASOF join.
+    const bool has_thresholds = std::ranges::any_of(
+        ListExactSources(sources), [&](const Source& source) { return graph_.IsReleasable(source.origin); });
+    for (auto& [source, resolution] : sources) {
+      if (source.origin.is_row_number && has_thresholds)
+        resolution.SetPositions(resolution.GetPositions().ApplyUnknownTest());
+    }
+    MergeSources(selectors_, sources);
+  }
+  for (const WindowCall& window_call : window.calls) RecordCallConditions(window_call.call);
   size_t index = plan->inputs.front()->columns.size();
   for (const WindowCall& window_call : window.calls) {
     const auto& [call, frame] = window_call;

@@ -31,6 +31,13 @@ class ReleaseRules {
            !IsInAnyKey(catalog_.federation.tables.at(column.table).keys, column.column);
   }
 
+  // Whether `column` is a hidden time outside of `keys`.
+  bool IsHiddenTime(const ColumnReference& column) const {
+    const TableDefinition& table = catalog_.federation.tables.at(column.table);
+    return !IsReleasable(column) && IsTemporal(table.columns[column.column].type) &&
+           !IsInAnyKey(table.keys, column.column);
+  }
+
   bool HasManyValues(const ColumnReference& column) {
     const auto [entry, is_new] = has_many_values_.try_emplace(column);
     if (is_new) entry->second = !HasFewValues(catalog_, column, recipient_);
@@ -58,6 +65,13 @@ class ReleaseRules {
         range = {std::get<BigInt>(statistics.minimum), std::get<BigInt>(statistics.maximum)};
     }
     return IsExactType(definition.type) ? lineage::BoundRange(range, definition.type) : lineage::Factor();
+  }
+
+  lineage::KnownValues ListPublicValues(const ColumnReference& column) const {
+    const auto rows = catalog_.public_rows.find(column.table);
+    if (rows == catalog_.public_rows.end()) return std::nullopt;
+    return lineage::ListColumnValues(rows->second, column.column,
+                                     catalog_.federation.tables.at(column.table).columns[column.column].type);
   }
 
  private:
@@ -88,9 +102,25 @@ std::vector<std::string> CheckReleasePolicy(const Query& query, const std::strin
         return BigInt(bounds.range.maximum - bounds.range.minimum + 1).get_ui();
       },
       .bound_chosen_values = [&](const ColumnReference& column) { return rules.BoundChosenValues(column); },
+      .list_public_values = [&](const ColumnReference& column) { return rules.ListPublicValues(column); },
+      .count_rows = [&](const std::string& table) { return BoundTableRows(analyzer.GetCatalog(), table); },
+      .count_combinations =
+          [&](const std::string& table, const std::set<size_t>& columns) {
+            return BoundCombinations(analyzer.GetCatalog(), table, columns);
+          },
+      .is_repeated_date =
+          [&](const ColumnReference& column) {
+            return rules.IsHiddenTime(column) &&
+                   HasManyRepeatedDates(analyzer.GetCatalog(), column, recipient);
+          },
+      .is_small_key =
+          [&](const ColumnReference& column) {
+            return !rules.IsReleasable(column.table) && IsSmallKey(analyzer.GetCatalog(), column);
+          },
       .is_coarse_label =
           [&](const ColumnReference& column) { return IsCoarsePublicColumn(analyzer.GetCatalog(), column); },
       .expands_summaries = true,
+      .traces_positions = true,
       .admits_large_count =
           [&](const ExpressionPtr& condition, const PlanColumn& count) {
             return AdmitsLargeCount(condition, count, analyzer.GetDatabase());
@@ -101,8 +131,10 @@ std::vector<std::string> CheckReleasePolicy(const Query& query, const std::strin
       if (use > SourceUse::kRowSelector || rules.IsReleasable(column)) continue;
       const std::string advice =
           is_from_small_group
-              ? "its groups can hold very few rows; group by fewer keys and by wider buckets, and neither "
-                "group nor filter by a function, a narrow range or a joined label of the unique key"
+              ? "its groups can hold very few rows; group by fewer keys and by wider buckets, take at most "
+                "five quantiles per key, and neither "
+                "group nor filter by a function, a narrow range or a joined label of the unique key or of a "
+                "row number"
               : fmt::format(
                     "aggregate over groups of several rows: by columns with at most {} values, by buckets "
                     "such as months or CASE, or by `keys` of {} that are not unique; a rank, a running total "
@@ -118,11 +150,20 @@ std::vector<std::string> CheckReleasePolicy(const Query& query, const std::strin
     }
   }
   std::vector<std::string> warnings;
+  const bool has_key = std::ranges::any_of(lineage.grouping_columns, [&](const ColumnReference& column) {
+    return IsIdentifierColumn(federation, column) && rules.HasManyValues(column);
+  });
   for (const ColumnReference& column : lineage.grouping_columns) {
     const TableDefinition& table = federation.tables.at(column.table);
-    if (rules.IsReleasable(column) || IsInAnyKey(table.keys, column.column) ||
-        !CanOutgrowFewDates(analyzer.GetCatalog(), column, recipient))
+    if (!rules.IsHiddenTime(column)) continue;
+    if (has_key) {
+      warnings.push_back(
+          fmt::format("Grouping by a key and {0}.{1} is refused as a row-level release once an owner has "
+                      "more than {2} of its values. To keep the report, add {1} to tables.{0}.keys.",
+                      table.name, table.columns[column.column].name, kFewValuesBound));
       continue;
+    }
+    if (!CanOutgrowFewDates(analyzer.GetCatalog(), column, recipient)) continue;
     warnings.push_back(
         fmt::format("Grouping by {0}.{1} is refused as a row-level release once an owner has more than {2} "
                     "of its values, unless "

@@ -536,6 +536,144 @@ TEST(ReleasePolicyTest, FollowsLabelsAndNumbersThroughUnionsAndLists) {
   }
 }
 
+// `item` for each of the numbers 1 to 10, which replace {0}.
+std::string FormatTenItems(const std::string& item, const std::string& separator) {
+  std::string items;
+  for (int number = 1; number <= 10; ++number)
+    items += (number == 1 ? "" : separator) + fmt::format(fmt::runtime(item), number);
+  return items;
+}
+
+// `loans` with the result `n` of `call`, and the size `c` of its partition.
+std::string FormatRankedLoans(const std::string& partition, const std::string& call = "row_number()") {
+  return fmt::format("(SELECT *, {1} OVER ({0} ORDER BY loan_id) AS n, count(*) OVER ({0}) AS c FROM loans)",
+                     partition, call);
+}
+
+const std::string kKeyPartition = "PARTITION BY counterparty_id";
+const std::string kLabels = "(VALUES " + FormatTenItems("({0}, 'L{0}')", ", ") + ") labels(k, tag)";
+
+// Queries for one sum per position of the ranked rows {1}, and per {0}.
+std::vector<std::string> ListQueriesPerPosition() {
+  std::vector<std::string> queries = {
+      "SELECT {0}, CASE n " + FormatTenItems("WHEN {0} THEN 'L{0}'", " ") +
+          " END, sum(interest_rate) FROM {1}",
+      "SELECT {0}, " + FormatTenItems("sum(interest_rate) FILTER (n <= {0})", ", ") + " FROM {1}",
+      "SELECT {0}, tag, sum(interest_rate) FROM {1} ASOF JOIN " + kLabels + " ON n >= k",
+      "SELECT {0}, tag, sum(interest_rate * greatest(0, 1 - abs(n - k))) FROM {1}, " + kLabels,
+      "SELECT {0}, tag, sum(interest_rate) FROM {1} JOIN (" +
+          FormatTenItems("SELECT {0} k, 'L{0}' tag", " UNION ALL ") + ") ON n = k",
+      "SELECT {0}, tag, min(currency) FROM {1} JOIN " + kLabels + " ON n = k"};
+  for (const char* condition : {"n = k", "n <= k", "n <> k", "n - k < 0", "100 * n <= 100 * k", "c - n <= k",
+                                "n <= c - k", "'L' || n = tag"})
+    queries.push_back("SELECT {0}, tag, sum(interest_rate) FROM {1} JOIN " + kLabels + " ON " + condition);
+  for (std::string& query : queries) query += " GROUP BY ALL";
+  return queries;
+}
+
+TEST(ReleasePolicyTest, RefusesEveryUseOfARowNumberThatSeparatesPositions) {
+  const std::string registry = " JOIN counterparties USING (counterparty_id)";
+  for (const auto& [group, rows] : std::vector<std::pair<std::string, std::string>>{
+           {"'all'", FormatRankedLoans("")},
+           {"product_type", FormatRankedLoans("PARTITION BY product_type", "rank()")},
+           {"counterparty_id", FormatRankedLoans(kKeyPartition, "sum((days_past_due >= 0)::INTEGER)")},
+           {"counterparty_id", FormatRankedLoans("PARTITION BY counterparty_id || ''", "ntile(100)")},
+           {"parent_id", FormatRankedLoans(kKeyPartition) + registry}}) {
+    for (const std::string& query : ListQueriesPerPosition()) {
+      const std::string sql = fmt::format(fmt::runtime(query), group, rows);
+      EXPECT_THAT(GetRefusal(sql), HasSubstr("row by row")) << sql;
+    }
+  }
+}
+
+TEST(ReleasePolicyTest, AcceptsPositionsWithinAKeyOverAllKeys) {
+  for (const std::string& query : ListQueriesPerPosition()) {
+    const std::string sql =
+        fmt::format(fmt::runtime(query), "product_type", FormatRankedLoans(kKeyPartition));
+    EXPECT_EQ(GetRefusal(sql), "") << sql;
+  }
+}
+
+TEST(ReleasePolicyTest, RefusesPositionsFromShortFramesAndOffsets) {
+  for (const std::string& number : std::vector<std::string>{
+           "count(*) OVER (w ROWS 200 PRECEDING)", FormatTenItems("lag(1, {0}, 0) OVER w", " + "),
+           "row_number() OVER (ORDER BY counterparty_id, loan_id) % 10",
+           "ntile(250) OVER (ORDER BY loan_id)"}) {
+    EXPECT_THAT(GetRefusal(fmt::format("SELECT sum(interest_rate) FROM (SELECT *, {} AS n FROM loans WINDOW "
+                                       "w AS ({} ORDER BY loan_id)) GROUP BY counterparty_id, n",
+                                       number, kKeyPartition)),
+                HasSubstr("row by row"))
+        << number;
+  }
+  EXPECT_THAT(
+      GetRefusal("SELECT max(n) FROM " + FormatRankedLoans(kKeyPartition, "nth_value(interest_rate, 2)") +
+                 " GROUP BY counterparty_id"),
+      HasSubstr("row by row"));
+}
+
+TEST(ReleasePolicyTest, AcceptsCoarseUsesOfARowNumber) {
+  for (const char* query :
+       {"SELECT currency, sum(interest_rate) FILTER (n = 1), sum(interest_rate) FILTER (n <= 3) FROM {}",
+        "SELECT currency, n <= 4, n <= 8, n <= 10, sum(interest_rate) FROM {}",
+        "SELECT k, sum(interest_rate) FROM {} JOIN (VALUES (1), (5), (20)) t(k) ON n <= k",
+        "SELECT low, sum(interest_rate) FROM {} JOIN (VALUES (1, 10), (11, 99)) t(low, high) ON n BETWEEN "
+        "low AND high",
+        "SELECT k, sum(interest_rate) FROM {} JOIN range(1, 101) t(k) ON 100 * n <= k * c",
+        "SELECT currency, avg(interest_rate) FROM {} WHERE n IN ((c + 1) // 2, (c + 2) // 2)",
+        "SELECT currency, avg(interest_rate) FROM {} WHERE n > 2 AND n <= c - 2",
+        "SELECT currency, sum((2 * n - c - 1) * interest_rate), regr_slope(interest_rate, ln(n)) FROM {}",
+        "SELECT currency, avg(interest_rate) FROM {} WHERE n % 10 = 0",
+        "SELECT (n - 1) // 100, sum(interest_rate) FROM {}",
+        "SELECT floor(log10(n)), sum(interest_rate) FROM {}",
+        "SELECT ceil(4.0 * n / c), sum(interest_rate) FROM {}"}) {
+    for (const char* partition : {"PARTITION BY currency", "PARTITION BY bank_id, currency"}) {
+      const std::string sql =
+          fmt::format(fmt::runtime(query), FormatRankedLoans(partition)) + " GROUP BY ALL";
+      EXPECT_EQ(GetRefusal(sql), "") << sql;
+    }
+  }
+  for (const std::string& sql :
+       {"SELECT tag, max(interest_rate) FROM " + FormatRankedLoans("", "ntile(10)") + " JOIN " + kLabels +
+            " ON n = k GROUP BY 1",
+        "SELECT counterparty_id, sum(interest_rate) FROM " + FormatRankedLoans("", "ntile(100)") +
+            " WHERE n = 100 GROUP BY 1",
+        "SELECT parent_id, sum(interest_rate) FROM " + FormatRankedLoans(kKeyPartition) +
+            " JOIN counterparties USING (counterparty_id) WHERE n = 1 GROUP BY 1",
+        "SELECT counterparty_id, sum(interest_rate) FROM " + FormatRankedLoans(kKeyPartition) +
+            " WHERE n <= 12 GROUP BY 1"})
+    EXPECT_EQ(GetRefusal(sql), "") << sql;
+}
+
+TEST(ReleasePolicyTest, ANonlinearCallWithASeriesCountsAsAThreshold) {
+  for (const char* value : {"least(outstanding_amount, k)", "abs(outstanding_amount - k)",
+                            "days_past_due % k", "floor(outstanding_amount / k)",
+                            "1 / (outstanding_amount - k)", "((outstanding_amount + k) / 1e6)::INTEGER"}) {
+    const auto get_refusal = [&](const std::string& clauses) {
+      return GetRefusal(fmt::format("SELECT sum({}) FROM loans, {}", value, clauses));
+    };
+    EXPECT_THAT(get_refusal("range(1, 999) t(k) GROUP BY k"), HasSubstr("row by row")) << value;
+    EXPECT_THAT(get_refusal("range(1, 999) t(k) GROUP BY k // 50, k % 50"), HasSubstr("row by row")) << value;
+    EXPECT_EQ(get_refusal("range(1000, 99000, 1000) t(k) GROUP BY k"), "") << value;
+  }
+  EXPECT_THAT(GetRefusal("SELECT count(*) FROM loans, range(999) t(k) WHERE counterparty_id <> k::VARCHAR "
+                         "AND outstanding_amount <= k GROUP BY k"),
+              HasSubstr("row by row"));
+  EXPECT_EQ(GetRefusal("SELECT sum(outstanding_amount * k / 7) FROM loans, range(999) t(k) GROUP BY k"), "");
+}
+
+TEST(ReleasePolicyTest, RefusesMoreThanFiveQuantilesPerKey) {
+  const std::string deciles = FormatTenItems("quantile_disc(interest_rate, {0} / 10)", ", ");
+  EXPECT_THAT(GetGroupedRefusal(deciles, "counterparty_id"), HasSubstr("five quantiles"));
+  EXPECT_THAT(GetRefusal(FormatTenItems(
+                  "SELECT quantile_cont(interest_rate, {0} / 10) FROM loans GROUP BY counterparty_id",
+                  " UNION ALL ")),
+              HasSubstr("five quantiles"));
+  EXPECT_EQ(GetGroupedRefusal(deciles, "currency, year(origination_date)"), "");
+  EXPECT_EQ(
+      GetGroupedRefusal("quantile_cont(interest_rate, [0.05, 0.25, 0.5, 0.75, 0.95])", "counterparty_id"),
+      "");
+}
+
 TEST(DisclosuresTest, NameWhatCanStillShowIndividualValues) {
   const Catalog& catalog = GetSqlDataSet("nightly").catalog;
   PublicDatabase database(catalog);
