@@ -18,7 +18,7 @@ def case_positions_within_key_with_few_values(federation: Federation) -> None:
     ranked = RANKED_LOANS.format("row_number()")
     for sql in (
         f"SELECT customer, k, sum(amount) FROM {ranked} JOIN range(11) t(k) ON n <= k GROUP BY ALL",
-        f"SELECT customer, CASE n WHEN 1 THEN 'a' WHEN 2 THEN 'b' END, sum(amount) FROM {ranked} GROUP BY ALL",
+        f"SELECT customer, CASE n WHEN 1 THEN 5 WHEN 2 THEN 6 END, sum(amount) FROM {ranked} GROUP BY ALL",
         f"SELECT customer, sum(amount) FROM {ranked} WHERE n = 3 GROUP BY ALL",
         f"SELECT customer, n % 2, n % 5, sum(amount) FROM {ranked} GROUP BY ALL",
         f"SELECT customer, n, sum(amount) FROM {RANKED_LOANS.format('ntile(10)')} GROUP BY ALL",
