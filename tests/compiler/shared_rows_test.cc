@@ -56,6 +56,17 @@ TEST(SharedRowsTest, ARepeatedFloatingPointAggregateIsJoinedWithoutASort) {
   EXPECT_THAT(plan.steps, ::testing::Contains(::testing::ContainsRegex("join on the .* key index")));
 }
 
+TEST(SharedRowsTest, OwnersJoinPublicRowsOnAConditionThatCanFail) {
+  const std::string dates = "generate_series(DATE '2026-01-01', DATE '2026-03-01', INTERVAL 1 MONTH) s(day) ";
+  for (const std::string& join :
+       {"JOIN " + dates + "ON", "LEFT JOIN " + dates + "ON", ", " + dates + "WHERE"}) {
+    EXPECT_LE(CountSharedRows("count(*)", join + " origination_date <= day AND (maturity_date IS NULL OR "
+                                                 "maturity_date > day) GROUP BY sector, day"),
+              8 * CountSharedRows("count(*)"))
+        << join;
+  }
+}
+
 TEST(SharedRowsTest, OwnersKeepTheirFirstRowsBelowALookup) {
   EXPECT_LE(
       CountSharedRows(

@@ -135,6 +135,94 @@ TEST_F(OwnerStatementsTest, ALargeCorrelatedComparisonFailsOnlyInMatchedRows) {
             std::vector<SqlRow>{{BigInt(18)}});
 }
 
+TEST_F(OwnerStatementsTest, AReorderedJoinFailsOnlyInTheRowsOfItsInputs) {
+  std::vector<std::string> valid_queries;
+  std::vector<std::string> failing_queries;
+  for (const char* rows : {"t JOIN s USING (k)", "t JOIN s USING (k), (SELECT 1 one)",
+                           "t JOIN s USING (k), range(2)", "t WHERE k IN (FROM s) OR k + 9 IN (FROM s)",
+                           "t LEFT JOIN s ON t.k = s.k WHERE coalesce(s.k, -1) >= 0"}) {
+    for (const char* join :
+         {"JOIN w ON amount::TINYINT = lo", "JOIN w ON abs(amount::TINYINT - lo) < 2",
+          "LEFT JOIN w ON hi IS NULL OR amount * 100 <= hi", "JOIN w ON amount * 100 BETWEEN lo AND hi",
+          ", w WHERE amount * 100 > hi", "WHERE amount::TINYINT IN (SELECT lo FROM w)",
+          "JOIN w ON v.k % 2 + 1 = lo AND CASE WHEN hi > 0 THEN amount * 100 > hi END"}) {
+      const auto format_query = [&](const char* keys) {
+        return fmt::format(
+            "WITH s AS ({}), v AS (SELECT t.k, amount FROM {}), w(lo, hi) AS (VALUES (1, NULL), (2, 500)) "
+            "SELECT count(*) FROM v {}",
+            keys, rows, join);
+      };
+      valid_queries.push_back(format_query("FROM r"));
+      failing_queries.push_back(format_query("SELECT k + 1 k FROM r"));
+    }
+  }
+  valid_queries.emplace_back(
+      "SELECT count(*) FROM t JOIN r ON t.k = r.k + 1 LEFT JOIN (VALUES (2, 500), (3, NULL)) w(k, hi) "
+      "ON t.k = w.k AND CASE WHEN hi > 0 THEN amount * 100 > hi END");
+  ExpectReferenceAnswers(valid_queries);
+  ExpectErrors(failing_queries);
+}
+
+TEST_F(OwnerStatementsTest, ARecursionBeyondTheDepthLimitFailsItsQuery) {
+  Catalog catalog = federation_.GetCatalog();
+  catalog.federation.limits.max_recursion_depth = 1;
+  std::vector<std::string> queries;
+  for (const char* anchor : {"SELECT min(k) FROM t UNION", "SELECT min(k) FROM t UNION ALL",
+                             "SELECT 0 UNION ALL", "FROM r WHERE k = 0 UNION"}) {
+    for (const char* select :
+         {"FROM w", "SELECT count(*) FROM w", "FROM w WHERE k = 3",
+          "SELECT k, sum(x) FROM t JOIN w USING (k) GROUP BY k",
+          "SELECT count(w.k) FROM t LEFT JOIN w ON t.k = w.k", "SELECT count(*) FROM t WHERE k IN (FROM w)",
+          "SELECT count(*) FROM r WHERE k NOT IN (FROM w)", "SELECT EXISTS (FROM w WHERE k > 2)",
+          "FROM w ORDER BY k DESC LIMIT 1"})
+      queries.push_back(
+          fmt::format("WITH RECURSIVE w(k) AS ({} SELECT k + 1 FROM r JOIN w USING (k)) {}", anchor, select));
+  }
+  const std::vector<SqlResult> results = RunSqlBatch(federation_, catalog, queries, {});
+  for (size_t index = 0; index < results.size(); ++index)
+    EXPECT_THAT(results[index].answer.error.value_or(""), HasSubstr("bound")) << queries[index];
+}
+
+// DuckDB 1.5.1 loses the row, so it is no reference.
+TEST_F(OwnerStatementsTest, ACorrelatedAggregateHasARowForAnEmptyInput) {
+  std::vector<std::string> queries;
+  for (const char* subquery :
+       {"SELECT DISTINCT max(amount) {0}", "SELECT max(amount) {0} UNION SELECT min(amount) {0}",
+        "SELECT max(amount) {0} INTERSECT SELECT NULL",
+        "SELECT 1 WHERE (SELECT 5 FROM (SELECT max(amount) {0})) = 5",
+        "SELECT 1 {0} GROUP BY ROLLUP (status, bank) HAVING grouping(status, bank) = 3"})
+    queries.push_back(fmt::format("SELECT count(*) FROM r, LATERAL ({})",
+                                  fmt::format(fmt::runtime(subquery), "FROM t WHERE t.k = r.k + 10")));
+  const std::vector<SqlResult> results = RunQueries(queries);
+  for (size_t index = 0; index < results.size(); ++index)
+    EXPECT_EQ(results[index].answer.rows.rows, std::vector<SqlRow>{{BigInt(3)}}) << queries[index];
+}
+
+TEST_F(OwnerStatementsTest, TheOrderOfASubqueryHoldsWhereItDoesInDuckDb) {
+  std::vector<std::string> queries = {"SELECT string_agg(k) FROM (FROM t ORDER BY x DESC)"};
+  for (const char* ranked : {"SELECT amount a FROM t GROUP BY 1 ORDER BY amount % 5, max(x) DESC",
+                             "SELECT amount a FROM t WHERE bank = 1 ORDER BY x DESC LIMIT 7"}) {
+    for (const char* rows :
+         {"FROM ranked", "FROM ranked WHERE a > 1", "SELECT a, count(*) OVER () FROM ranked",
+          "FROM ranked WHERE a % 4 IN (FROM r)", "SELECT a FROM ranked JOIN r ON a % 4 = k",
+          "SELECT a FROM (SELECT max(k) m FROM r), ranked WHERE a > m"}) {
+      for (const char* select :
+           {"FROM v", "FROM v LIMIT 3 OFFSET 1", "SELECT first(a), last(a), any_value(a) FROM v",
+            "SELECT row_number() OVER (), lag(a) OVER (), last_value(a) OVER (), sum(a) "
+            "OVER (ROWS 1 PRECEDING) FROM v",
+            "SELECT sum(a) FROM (SELECT DISTINCT ON (a % 2) a FROM v)",
+            "SELECT k, (SELECT a FROM v WHERE a % 3 = r.k LIMIT 1) FROM r ORDER BY k"})
+        queries.push_back(fmt::format("WITH ranked AS ({}), v AS ({}) {}", ranked, rows, select));
+    }
+  }
+  const std::vector<SqlResult> results = RunQueries(queries);
+  for (size_t index = 0; index < results.size(); ++index) {
+    EXPECT_EQ(results[index].refusal, std::nullopt) << queries[index];
+    EXPECT_TRUE(CompareRows(results[index].answer.rows, reference_.QueryRows(queries[index]), true))
+        << queries[index];
+  }
+}
+
 TEST_F(OwnerStatementsTest, ACaseGuardsTheArgumentOfADistinctCall) {
   std::vector<std::string> valid_queries;
   std::vector<std::string> failing_queries;

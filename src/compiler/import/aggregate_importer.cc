@@ -185,7 +185,7 @@ bool IsDistinctRowCount(const Json& json) {
 }
 
 ImportedAggregate ImportAggregateCall(const Json& json, const ExpressionImporter& importer,
-                                      bool is_input_ordered) {
+                                      const std::vector<SortKey>& input_order) {
   CheckKeys(json, {"name", "arguments", "original_arguments", "catalog_name", "schema_name", "has_serialize",
                    "function_data", "aggregate_type", "filter", "order_bys"});
   const Function function = ResolveAggregateFunction(GetString(json, "name"));
@@ -202,16 +202,14 @@ ImportedAggregate ImportAggregateCall(const Json& json, const ExpressionImporter
       IsRowValue(children.at(1)))
     return ImportExtremeOfRow(json, std::move(call), importer);
   const bool has_order = HasValue(json, "order_bys");
+  const bool follows_input = !input_order.empty() && !call.is_distinct;
   if (HasProperty(function, FunctionProperty::kDependsOnRowOrder) ||
-      (function == Function::kAnyValue && has_order)) {
-    if (!has_order && function != Function::kMode && is_input_ordered)
-      RefuseConstruct(
-          "aggregate " + GetFunctionName(function) + " that relies on the ORDER BY of a subquery",
-          "repeat the ORDER BY inside the call, as in " + GetFunctionName(function) + "(x ORDER BY y)");
-    return ImportOrderedCall(
-        json, std::move(call),
-        has_order ? importer.ImportOrder(json.at("order_bys").at("orders")) : std::vector<SortKey>(),
-        importer);
+      (function == Function::kAnyValue && (has_order || follows_input))) {
+    return ImportOrderedCall(json, std::move(call),
+                             has_order ? importer.ImportOrder(json.at("order_bys").at("orders"))
+                             : follows_input && function != Function::kMode ? input_order
+                                                                            : std::vector<SortKey>(),
+                             importer);
   }
   if (has_order && HasProperty(function, FunctionProperty::kArgumentOfExtreme))
     RefuseConstruct("ORDER BY inside " + GetFunctionName(function), "write first(x ORDER BY y, z)");

@@ -11,10 +11,10 @@ struct ImportedAggregate {
 };
 
 // Handles ORDER BY among the arguments, and lists of quantiles. The result of list() is its text, a VARCHAR.
-// `is_input_ordered` tells whether the input is a subquery with ORDER BY. If IsDistinctRowCount holds, the
+// `input_order` applies to a call without an ORDER BY of its own. If IsDistinctRowCount holds, the
 // caller must apply RewriteDistinctRowCount. Throws UserError outside the allow-list.
 ImportedAggregate ImportAggregateCall(const Json& json, const ExpressionImporter& importer,
-                                      bool is_input_ordered);
+                                      const std::vector<SortKey>& input_order);
 
 // DuckDB binds list(x ORDER BY x) as list_sort(list(x)). Moves each such order back into its call, in the
 // operator `json` and its descendants.

@@ -15,13 +15,19 @@ bool ReadsOnlyFirstColumns(const Json& json, size_t column_count) {
                              [&](const Json& member) { return ReadsOnlyFirstColumns(member, column_count); });
 }
 
-// DuckDB joins the domain of a correlated subquery with its aggregate, and then replaces NULL with 0 for
-// count, but not for regr_count. The last of `columns` are the calls of the right input of `join`.
+// DuckDB joins the domain of a correlated subquery with each aggregate that has a row for an empty input. It
+// makes that an inner join if it takes a row of NULLs to have no effect, which is wrong below DISTINCT, a set
+// operation or a constant output.
+bool JoinsDomainWithAggregate(const Json& join) {
+  return join.at("type") == "LOGICAL_COMPARISON_JOIN" &&
+         join.at("children").at(0).at("type") == "LOGICAL_DELIM_GET" &&
+         join.at("children").at(1).at("type") == "LOGICAL_AGGREGATE_AND_GROUP_BY";
+}
+
+// Above such a join, DuckDB replaces NULL with 0 for count, but not for regr_count, and leaves GROUPING()
+// NULL. The last of `columns` are the calls of the right input of `join`.
 void RestoreEmptyCounts(const Json& join, std::vector<ExpressionPtr>& columns) {
   const Json& aggregate = join.at("children").at(1);
-  if (join.at("children").at(0).at("type") != "LOGICAL_DELIM_GET" ||
-      aggregate.at("type") != "LOGICAL_AGGREGATE_AND_GROUP_BY")
-    return;
   size_t index =
       columns.size() - aggregate.at("expressions").size() - aggregate.at("grouping_functions").size();
   for (const Json& call : aggregate.at("expressions")) {
@@ -29,6 +35,12 @@ void RestoreEmptyCounts(const Json& join, std::vector<ExpressionPtr>& columns) {
     if (call.at("name") == "regr_count")
       column =
           MakeFunction(Function::kCoalesce, {column, MakeConstant(BigInt(0), column->type)}, column->type);
+  }
+  for (const Json& arguments : aggregate.at("grouping_functions")) {
+    ExpressionPtr& column = columns.at(index++);
+    column = MakeFunction(Function::kCoalesce,
+                          {column, MakeConstant(BigInt(GetPowerOfTwo(arguments.size()) - 1), column->type)},
+                          column->type);
   }
 }
 
@@ -40,25 +52,33 @@ Relation OperatorImporter::ImportJoin(const Json& json, const Requirements& requ
       {"FULL", JoinType::kFull},   {"SEMI", JoinType::kSemi}, {"ANTI", JoinType::kAnti}};
   CheckKeys(json, {"join_type", "mark_index", "mark_types", "conditions", "condition", "predicate",
                    "duplicate_eliminated_columns"});
-  const std::string name = json.value("join_type", "INNER");
+  const std::string name = JoinsDomainWithAggregate(json) ? "LEFT" : json.value("join_type", "INNER");
   const bool extends_left = name == "RIGHT" || name == "FULL";
   // The left columns keep their indexes, so a filter on one of them applies to the left input too.
   Relation left = ImportUnorderedChild(json, 0, extends_left ? Requirements() : required);
-  if (json.at("type") == "LOGICAL_DELIM_JOIN" || name == "MARK")
-    return ImportSubqueryJoin(json, std::move(left), required);
+  if (json.at("type") == "LOGICAL_DELIM_JOIN" || name == "MARK") {
+    Relation result = ImportSubqueryJoin(json, left, required);
+    result.order = std::move(left.order);
+    return result;
+  }
   if (!kTypes.contains(name)) RefuseUnknown(name + " join");
   Relation right = ImportUnorderedChild(json, 1);
   if (extends_left) left = builder_.Materialize(std::move(left));
   if (name == "LEFT" || name == "FULL") right = builder_.Materialize(std::move(right));
 
   Relation result = left;
+  // For each outer row of a correlated subquery, its domain has one row.
+  const bool has_one_left_row =
+      HasAtMostOneRow(left.plan) || json.at("children").at(0).at("type") == "LOGICAL_DELIM_GET";
+  if (has_one_left_row && name == "INNER") result.order = right.order;
+  if (extends_left) result.order.clear();
   std::ranges::copy(right.columns, std::back_inserter(result.columns));
   std::vector<ExpressionPtr> conjuncts = ImportComparisons(json, left, right);
   for (const char* key : {"condition", "predicate"}) {
     if (HasValue(json, key)) conjuncts.push_back(MakeImporter(result).ImportExpression(json.at(key)));
   }
   if (name == "SEMI" || name == "ANTI") result.columns = left.columns;
-  if (name == "LEFT") RestoreEmptyCounts(json, result.columns);
+  if (JoinsDomainWithAggregate(json)) RestoreEmptyCounts(json, result.columns);
   if (name == "RIGHT") std::swap(left, right);
   result.plan =
       builder_.AddJoin(kTypes.at(name), left.plan, right.plan, MakeConjunction(std::move(conjuncts)));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "compiler/import/aggregate_importer.h"
 #include "compiler/import/call_importer.h"
@@ -79,16 +80,24 @@ bool HaveEqualBounds(const std::optional<RangeBounds>& left, const std::optional
   return are_equal(left->start, right->start) && are_equal(left->end, right->end);
 }
 
-bool DependsOnInputOrder(const Window& window) {
-  const auto& [call, frame] = window.calls.front();
-  return window.order.empty() && (HasProperty(call.function, FunctionProperty::kPositional) ||
-                                  (!frame.is_range && (frame.start || frame.end)));
+// Gives `window` the `order` of its input, if it has none and its one call depends on the order of the rows.
+void InheritOrder(Window& window, const std::vector<SortKey>& order) {
+  auto& [call, frame] = window.calls.front();
+  const bool depends_on_order = HasProperty(call.function, FunctionProperty::kPositional) ||
+                                (!frame.is_range && (frame.start || frame.end));
+  if (!window.order.empty() || order.empty() || !depends_on_order) return;
+  window.order = order;
+  // Without an order, all rows of a partition are peers.
+  const bool reads_frame = call.function == Function::kLastValue || call.function == Function::kNthValue ||
+                           call.function == Function::kFirstValue;
+  if (frame.is_range && reads_frame) frame = {.is_range = false, .end = std::nullopt};
 }
 
 }  // namespace
 
 PlanPtr OperatorImporter::ImportPlan(const Json& json) {
   Relation result = ImportOperator(json);
+  result.plan = RestoreOrder(result);
   // An answer holds a list, an INTERVAL and the like as text.
   for (ExpressionPtr& column : result.columns) {
     if (column != nullptr && column->type.kind == TypeKind::kOther) column = MakeCast(column, kVarcharType);
@@ -133,9 +142,13 @@ Relation OperatorImporter::ImportUnorderedChild(const Json& json, size_t index,
 }
 
 PlanPtr OperatorImporter::ProjectColumns(const Relation& relation) {
+  return ProjectColumnsAndOrder({relation.plan, relation.columns}).plan;
+}
+
+Relation OperatorImporter::ProjectColumnsAndOrder(const Relation& relation) {
   if (std::ranges::count(relation.columns, nullptr) > 0)
     RefuseConstruct("this form of subquery", "rewrite it as a join");
-  return builder_.AddProject(relation.plan, relation.columns);
+  return ProjectKeepingOrder(builder_, relation, relation.columns);
 }
 
 Relation OperatorImporter::ImportScan(const Json& json) {
@@ -215,8 +228,7 @@ Relation OperatorImporter::ImportProjection(const Json& json) {
     return BuildScalarValue(builder_, input.plan, MakeImporter(input).ImportExpression(value));
   }
   const Relation input = ImportOperator(child);
-  return MakeRelation(
-      builder_.AddProject(input.plan, MakeImporter(input).ImportOutputs(json.at("expressions"))));
+  return ProjectKeepingOrder(builder_, input, MakeImporter(input).ImportOutputs(json.at("expressions")));
 }
 
 Relation OperatorImporter::ImportFilter(const Json& json) {
@@ -233,7 +245,7 @@ Relation OperatorImporter::ImportFilter(const Json& json) {
       MakeConjunction(MakeImporter(result).ImportExpressions(json.at("expressions")));
   result.plan = MakeFilter(result.plan, MakeConjunction(SplitConjunction(predicate)));
   if (!HasValue(json, "projection_map")) return result;
-  Relation projected{result.plan};
+  Relation projected{.plan = result.plan, .order = result.order};
   for (const Json& index : json.at("projection_map")) {
     projected.columns.push_back(result.columns.at(index.get<size_t>()));
   }
@@ -247,13 +259,12 @@ Relation OperatorImporter::ImportAggregate(const Json& json) {
   const ExpressionImporter importer = MakeImporter(input);
   GroupingSets grouping{.groups = importer.ImportOutputs(json.at("groups"))};
   PlanPtr rows = RemoveOrder(input.plan);
-  const bool is_ordered =
-      IsOrdered(input.plan) && std::ranges::none_of(json.at("expressions"), [](const Json& call) {
-        return IsSubqueryCheck(call, "count_star");
-      });
+  const bool is_ordered = std::ranges::none_of(
+      json.at("expressions"), [](const Json& call) { return IsSubqueryCheck(call, "count_star"); });
   std::vector<ImportedAggregate> aggregates;
   for (const Json& call : json.at("expressions")) {
-    aggregates.push_back(ImportAggregateCall(call, importer, is_ordered));
+    aggregates.push_back(
+        ImportAggregateCall(call, importer, is_ordered ? input.order : std::vector<SortKey>()));
     std::ranges::copy(aggregates.back().calls, std::back_inserter(grouping.calls));
     if (!IsDistinctRowCount(call)) continue;
     if (json.at("grouping_sets").size() > 1) {
@@ -283,6 +294,7 @@ Relation OperatorImporter::ImportDistinct(const Json& json) {
   // DISTINCT ON, or DISTINCT with an ORDER BY expression that is not selected: keeps each group's first row.
   std::vector<SortKey> order;
   if (HasValue(json, "order_by")) order = importer.ImportOrder(json.at("order_by").at("orders"));
+  std::ranges::move(std::exchange(input.order, {}), std::back_inserter(order));
   const PlanPtr numbered = builder_.AddRowNumber(input.plan, targets, std::move(order));
   input.plan = MakeFilter(
       numbered, MakePredicate(Function::kLessEqual,
@@ -302,13 +314,12 @@ Relation OperatorImporter::ImportWindow(const Json& json) {
     std::vector<size_t> output_indexes;
   };
   std::vector<WindowGroup> groups;
+  const std::vector<SortKey> input_order = result.order;
   for (const Json& call : json.at("expressions")) {
-    const Window window = ImportWindowCall(call, importer);
+    Window window = ImportWindowCall(call, importer);
     const std::optional<RangeBounds> bounds = ImportRangeBounds(call, importer);
-    if (IsOrdered(result.plan) && DependsOnInputOrder(window)) {
-      RefuseConstruct("a window function that relies on the ORDER BY of a subquery",
-                      "repeat the ORDER BY inside OVER (...)");
-    }
+    if (!window.partitions.empty() || !window.order.empty()) result.order.clear();
+    if (!HasGroupsOffset(call)) InheritOrder(window, input_order);
     const WindowFrame& frame = window.calls.front().frame;
     const bool counts_groups = frame.is_range && HasGroupsOffset(call);
     auto group = std::ranges::find_if(groups, [&](const WindowGroup& other) {
@@ -341,15 +352,15 @@ Relation OperatorImporter::ImportWindow(const Json& json) {
 Relation OperatorImporter::ImportOrder(const Json& json) {
   CheckKeys(json, {"orders"});
   Relation result = ImportUnorderedChild(json, 0);
-  result.plan = MakeNode(Sort{MakeImporter(result).ImportOrder(json.at("orders"))}, {result.plan},
-                         result.plan->columns);
+  result.order = MakeImporter(result).ImportOrder(json.at("orders"));
+  result.plan = MakeNode(Sort{result.order}, {result.plan}, result.plan->columns);
   return result;
 }
 
 Relation OperatorImporter::ImportLimit(const Json& json) {
   CheckKeys(json, {"limit_val", "offset_val"});
   Relation result = ImportOperator(json.at("children").at(0));
-  result.plan = ApplyLimit(result.plan, ImportLimitValue(json.at("limit_val")),
+  result.plan = ApplyLimit(RestoreOrder(result), ImportLimitValue(json.at("limit_val")),
                            ImportLimitValue(json.at("offset_val")).value_or(0));
   return result;
 }
@@ -380,7 +391,7 @@ Relation OperatorImporter::ImportSetOperation(const Json& json) {
 
 Relation OperatorImporter::ImportCte(const Json& json) {
   CheckKeys(json, {"column_count", "ctename", "materialize"});
-  PlanPtr definition = ProjectColumns(ImportOperator(json.at("children").at(0)));
+  Relation definition = ProjectColumnsAndOrder(ImportOperator(json.at("children").at(0)));
   ctes_[json.at("table_index").get<uint64_t>()] = std::move(definition);
   return ImportOperator(json.at("children").at(1));
 }
@@ -390,7 +401,7 @@ Relation OperatorImporter::ImportRecursiveCte(const Json& json) {
   CheckKeys(json, {"column_count", "ctename", "union_all"});
   const PlanPtr anchor = ProjectColumns(ImportUnorderedChild(json, 0));
   const CorrelationDomain working_table{domain_count_++, MakeColumns(anchor->columns)};
-  ctes_[json.at("table_index").get<uint64_t>()] = AddDomainPlaceholder(builder_, working_table);
+  ctes_[json.at("table_index").get<uint64_t>()] = MakeRelation(AddDomainPlaceholder(builder_, working_table));
   const PlanPtr step = ProjectColumns(ImportUnorderedChild(json, 1));
   if (!std::ranges::equal(anchor->columns, step->columns, {}, &PlanColumn::type, &PlanColumn::type))
     RefuseConstruct("a recursive CTE on the result of list()", "cast it to VARCHAR");
@@ -400,11 +411,16 @@ Relation OperatorImporter::ImportRecursiveCte(const Json& json) {
 
 Relation OperatorImporter::ImportCteReference(const Json& json) {
   CheckKeys(json, {"cte_index", "chunk_types", "bound_columns"});
-  const PlanPtr& definition = ctes_.at(json.at("cte_index").get<uint64_t>());
-  if (definition->columns.size() != json.at("chunk_types").size()) {
+  const Relation& definition = ctes_.at(json.at("cte_index").get<uint64_t>());
+  if (definition.columns.size() != json.at("chunk_types").size()) {
     RefuseConstruct("this form of correlated CTE", "rewrite it as a join");
   }
-  return MakeRelation(builder_.CopyPlan(definition));
+  Relation copy = definition;
+  copy.plan = builder_.CopyPlan(definition.plan);
+  const Substitution renaming = MapColumnsByIndex(definition.plan, copy.plan);
+  for (ExpressionPtr& column : copy.columns) column = Substitute(column, renaming);
+  for (SortKey& key : copy.order) key.expression = Substitute(key.expression, renaming);
+  return copy;
 }
 
 }  // namespace tercet::importer

@@ -30,6 +30,7 @@ class OperatorImporter {
   // A child of `json`, without an ORDER BY that has no effect.
   Relation ImportUnorderedChild(const Json& json, size_t index, const Requirements& required = {});
   PlanPtr ProjectColumns(const Relation& relation);
+  Relation ProjectColumnsAndOrder(const Relation& relation);
   ExpressionImporter MakeImporter(const Relation& input) const { return {database_, input.columns}; }
 
   Relation ImportScan(const Json& json);
@@ -58,7 +59,7 @@ class OperatorImporter {
   PublicDatabase& database_;
   const Federation& federation_;
   PlanBuilder builder_;
-  std::map<uint64_t, PlanPtr> ctes_;        // by DuckDB's table index
+  std::map<uint64_t, Relation> ctes_;       // by DuckDB's table index
   std::vector<CorrelationDomain> domains_;  // of the enclosing correlated subqueries, innermost last
   size_t domain_count_ = 0;
 };

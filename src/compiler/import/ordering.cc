@@ -2,9 +2,29 @@
 
 #include <algorithm>
 
+#include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
 
 namespace tercet::importer {
+
+PlanPtr RestoreOrder(const Relation& relation) {
+  if (relation.order.empty() || IsOrdered(relation.plan)) return relation.plan;
+  return MakeNode(Sort{relation.order}, {relation.plan}, relation.plan->columns);
+}
+
+Relation ProjectKeepingOrder(PlanBuilder& builder, const Relation& input,
+                             std::vector<ExpressionPtr> outputs) {
+  const size_t output_count = outputs.size();
+  std::vector<size_t> key_indexes;
+  key_indexes.reserve(input.order.size());
+  for (const SortKey& key : input.order) key_indexes.push_back(FindOrAppend(outputs, key.expression));
+  Relation result = MakeRelation(builder.AddProject(input.plan, std::move(outputs)));
+  result.order = input.order;
+  for (size_t index = 0; index < key_indexes.size(); ++index)
+    result.order[index].expression = result.columns[key_indexes[index]];
+  result.columns.resize(output_count);
+  return result;
+}
 
 PlanPtr RemoveOrder(const PlanPtr& plan) {
   if (plan->GetIf<Project>() != nullptr) return ReplaceInputs(plan, {RemoveOrder(plan->inputs[0])});

@@ -1,13 +1,20 @@
 // The row order of a plan, which is that of a Sort below any number of Project nodes.
+//
+// DuckDB also keeps the order of a subquery through filters, windows without partitions and order, and on the
+// probe side of a join. Relation::order carries it through these, up to an operator that depends on it.
 #pragma once
 
 #include <cstdint>
 #include <optional>
 
-#include "plan/plan.h"
+#include "compiler/import/plan_builder.h"
 
 namespace tercet::importer {
 
+// `relation.plan`, with a Sort by `relation.order` unless it is ordered already.
+PlanPtr RestoreOrder(const Relation& relation);
+// The relation of `outputs`, which are over `input`. Its plan also outputs the keys of the order of `input`.
+Relation ProjectKeepingOrder(PlanBuilder& builder, const Relation& input, std::vector<ExpressionPtr> outputs);
 // Removes the Sort that orders `plan`, unless it has a LIMIT or OFFSET.
 PlanPtr RemoveOrder(const PlanPtr& plan);
 // Merges LIMIT and OFFSET into the Sort that orders `plan`, or adds a Sort without keys.

@@ -20,6 +20,8 @@ inline constexpr size_t kMaxOperatorCount = 4'000;
 struct Relation {
   PlanPtr plan;
   std::vector<ExpressionPtr> columns;  // over plan->columns; null for a table's rowid
+  // Over plan->columns: the ORDER BY of a subquery, if DuckDB's rows still arrive in it (ordering.h).
+  std::vector<SortKey> order;
 };
 
 struct TypedCall {

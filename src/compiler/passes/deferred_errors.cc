@@ -15,37 +15,11 @@ namespace {
 // A larger aggregate would have to wait for a separate test, in a later stage.
 constexpr uint64_t kMaxSeparatelyTestedGroups = 65'536;
 
-ExpressionPtr RemoveGuards(const ExpressionPtr& expression) {
-  return IsErrorGuard(expression) ? RemoveGuards(expression->arguments[2])
-                                  : MapArguments(expression, RemoveGuards);
-}
-
 // Holds where `parent` does not evaluate the arguments that follow `argument`.
 ExpressionPtr TestShortCircuit(const ExpressionPtr& parent, const ExpressionPtr& argument) {
   if (IsCallOf(parent, {Function::kCoalesce})) return MakePredicate(Function::kIsNotNull, {argument});
   if (IsCallOf(parent, {Function::kAnd})) return MakePredicate(Function::kNot, {argument});
   return IsCallOf(parent, {Function::kOr}) ? argument : MakeBoolean(false);
-}
-
-// TRUE where the evaluation of `expression` reaches a guard that raises its error.
-ExpressionPtr TestFailure(const ExpressionPtr& expression) {
-  if (IsCallOf(expression, {Function::kError})) return MakeBoolean(true);
-  ExpressionPtr failure = MakeBoolean(false);
-  if (!ContainsCallOf(expression, Function::kError)) return failure;
-  const std::vector<ExpressionPtr>& arguments = expression->arguments;
-  if (IsErrorGuard(expression))
-    return SimplifyOperation(MakePredicate(
-        Function::kOr, {RemoveGuards(arguments[0]), TestFailure(arguments[0]), TestFailure(arguments[2])}));
-  const bool is_case = expression->kind == ExpressionKind::kCase;
-  failure = TestFailure(arguments.back());
-  for (size_t end = arguments.size() - 1; end > 0; end -= is_case ? 2 : 1) {
-    const ExpressionPtr& first = arguments[end - (is_case ? 2 : 1)];
-    const ExpressionPtr later =
-        is_case ? MakeCase({RemoveGuards(first), TestFailure(arguments[end - 1]), failure})
-                : MakeCase({TestShortCircuit(expression, RemoveGuards(first)), MakeBoolean(false), failure});
-    failure = SimplifyOperation(MakePredicate(Function::kOr, {TestFailure(first), SimplifyOperation(later)}));
-  }
-  return failure;
 }
 
 // 1 where `failure` holds, and otherwise 0. A CASE stays outermost, so that owners can sum each of its
@@ -58,11 +32,6 @@ ExpressionPtr MakeFailureIndicator(const ExpressionPtr& failure) {
     arguments[index] = MakeFailureIndicator(arguments[index]);
   arguments.back() = MakeFailureIndicator(arguments.back());
   return MakeCase(std::move(arguments));
-}
-
-ExpressionPtr MakeCountGuard(const ExpressionPtr& count) {
-  return MakeErrorGuard(MakePredicate(Function::kGreater, {count, MakeInteger(0, count->type)}),
-                        MakeBoolean(true));
 }
 
 // The column that `guard`, a result of MakeCountGuard, compares with 0, if pre-aggregation has only converted
@@ -120,6 +89,36 @@ bool IsErrorGuard(const ExpressionPtr& expression) {
          IsCallOf(expression->arguments[1], {Function::kError});
 }
 
+ExpressionPtr RemoveGuards(const ExpressionPtr& expression) {
+  return IsErrorGuard(expression) ? RemoveGuards(expression->arguments[2])
+                                  : MapArguments(expression, RemoveGuards);
+}
+
+ExpressionPtr TestFailure(const ExpressionPtr& expression) {
+  if (IsCallOf(expression, {Function::kError})) return MakeBoolean(true);
+  ExpressionPtr failure = MakeBoolean(false);
+  if (!ContainsCallOf(expression, Function::kError)) return failure;
+  const std::vector<ExpressionPtr>& arguments = expression->arguments;
+  if (IsErrorGuard(expression))
+    return SimplifyOperation(MakePredicate(
+        Function::kOr, {RemoveGuards(arguments[0]), TestFailure(arguments[0]), TestFailure(arguments[2])}));
+  const bool is_case = expression->kind == ExpressionKind::kCase;
+  failure = TestFailure(arguments.back());
+  for (size_t end = arguments.size() - 1; end > 0; end -= is_case ? 2 : 1) {
+    const ExpressionPtr& first = arguments[end - (is_case ? 2 : 1)];
+    const ExpressionPtr later =
+        is_case ? MakeCase({RemoveGuards(first), TestFailure(arguments[end - 1]), failure})
+                : MakeCase({TestShortCircuit(expression, RemoveGuards(first)), MakeBoolean(false), failure});
+    failure = SimplifyOperation(MakePredicate(Function::kOr, {TestFailure(first), SimplifyOperation(later)}));
+  }
+  return failure;
+}
+
+ExpressionPtr MakeCountGuard(const ExpressionPtr& count) {
+  return MakeErrorGuard(MakePredicate(Function::kGreater, {count, MakeInteger(0, count->type)}),
+                        MakeBoolean(true));
+}
+
 PlanPtr CountFailedRows(const PlanPtr& plan, PassContext& context) {
   std::vector<ExpressionPtr> failures;
   std::ranges::transform(GetExpressions(plan->op), std::back_inserter(failures), TestFailure);
@@ -150,7 +149,8 @@ PlanPtr TestFailedRows(const PlanPtr& plan, PassContext& context) {
   const ExpressionPtr count = FindCountColumn(filter->predicate);
   if (aggregate == nullptr || !count || !context.IsSecret(input)) return plan;
   const size_t index = &FindColumn(input, count->column) - input->columns.data();
-  if (index < aggregate->groups.size()) return plan;
+  // Without another output, the aggregate would be pruned, and the test with it.
+  if (index < aggregate->groups.size() || input->columns.size() == 1) return plan;
   const std::optional<DecomposableCall> measure =
       ToMeasure(aggregate->calls[index - aggregate->groups.size()]);
   const PlanPtr& rows = input->inputs.front();

@@ -9,6 +9,13 @@ namespace tercet {
 // True if `expression` has the form of a result of MakeErrorGuard.
 bool IsErrorGuard(const ExpressionPtr& expression);
 
+// Replaces each guard in `expression` by its value.
+ExpressionPtr RemoveGuards(const ExpressionPtr& expression);
+// TRUE where the evaluation of `expression` reaches a guard that raises its error.
+ExpressionPtr TestFailure(const ExpressionPtr& expression);
+// TRUE, or an error if `count` is positive.
+ExpressionPtr MakeCountGuard(const ExpressionPtr& count);
+
 // Replaces the guards in the expressions of the Aggregate `plan` by one count of the failed rows, which is
 // pre-aggregated like any other. Returns `plan` if it has no guard. With several kinds of failed rows and few
 // groups, a separate aggregate tests each kind instead.

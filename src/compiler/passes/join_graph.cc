@@ -11,6 +11,33 @@
 #include "plan/expression_traits.h"
 
 namespace tercet {
+namespace {
+
+// Whether a part of `expression` that reads only `input` can raise an error.
+bool CanFailOnInput(const ExpressionPtr& expression, const PlanPtr& input, PlanAnalyzer& analyzer) {
+  if (GetColumns(expression).empty()) return false;
+  if (ReadsOnly(expression, GetColumns(input))) return CanRaiseError(expression, input, analyzer);
+  return std::ranges::any_of(expression->arguments, [&](const ExpressionPtr& argument) {
+    return CanFailOnInput(argument, input, analyzer);
+  });
+}
+
+bool IsFilteredJoin(const PlanPtr& plan) {
+  return plan->GetIf<Filter>() != nullptr ? IsFilteredJoin(plan->inputs.front())
+                                          : plan->GetIf<Join>() != nullptr;
+}
+
+// Whether the joins at the top of `plan` include a cross product of two inputs with several rows each, which
+// a join above may connect.
+bool HasUnconnectedInputs(const PlanPtr& plan, PlanAnalyzer& analyzer) {
+  const auto has_several_rows = [&](const PlanPtr& input) { return analyzer.GetRowBound(input) > 1; };
+  if (IsCrossProduct(plan) && std::ranges::all_of(plan->inputs, has_several_rows)) return true;
+  return IsFilteredJoin(plan) && std::ranges::any_of(plan->inputs, [&](const PlanPtr& input) {
+           return HasUnconnectedInputs(input, analyzer);
+         });
+}
+
+}  // namespace
 
 bool IsCrossProduct(const PlanPtr& plan) {
   const auto* join = plan->GetIf<Join>();
@@ -18,7 +45,7 @@ bool IsCrossProduct(const PlanPtr& plan) {
 }
 
 JoinGraph::JoinGraph(const PlanPtr& plan, PassContext& context) : context_(context) {
-  Flatten(plan);
+  Flatten(plan, {});
   for (JoinOperand& operand : operands_) {
     if (!operand.directed_join)
       operand.plan = MakeFilter(operand.plan, BuildCondition(GetColumns(operand.plan), {}));
@@ -78,38 +105,32 @@ std::string JoinGraph::DescribePlan(const PlanPtr& plan) const {
   return fmt::format("{} {}", parts, ListNodes(plan).size());
 }
 
-void JoinGraph::Flatten(const PlanPtr& plan) {
+// `conditions` are those of the joins above `plan`. Its joins stay together if one of them can raise an error
+// in a row that they remove (I9).
+void JoinGraph::Flatten(const PlanPtr& plan, std::vector<ExpressionPtr> conditions) {
   const auto* filter = plan->GetIf<Filter>();
   const auto* join = plan->GetIf<Join>();
-  if (filter != nullptr && !CanRaiseError(filter->predicate, plan->inputs.front(), context_.analyzer)) {
-    Flatten(plan->inputs[0]);
-    AddConjuncts(filter->predicate);
-  } else if (join == nullptr || join->type == JoinType::kFull) {
-    operands_.push_back({plan});
-  } else if (join->type == JoinType::kInner) {
-    FlattenInput(plan->inputs[0], join->condition);
-    FlattenInput(plan->inputs[1], join->condition);
-    AddConjuncts(join->condition);
-  } else {
-    FlattenInput(plan->inputs[0], join->condition);
-    AddDirectedJoin(plan);
-  }
-}
-
-// The joins of `input` stay together if `condition` can raise an error in a row that they remove (I9).
-void JoinGraph::FlattenInput(const PlanPtr& input, const ExpressionPtr& condition) {
-  const auto can_fail_on_input = [&](const ExpressionPtr& conjunct) {
-    return std::ranges::any_of(conjunct->arguments, [&](const ExpressionPtr& operand) {
-      return !GetColumns(operand).empty() && ReadsOnly(operand, GetColumns(input)) &&
-             CanRaiseError(operand, input, context_.analyzer);
-    });
+  const auto can_fail = [&](const ExpressionPtr& condition) {
+    return CanFailOnInput(condition, plan, context_.analyzer);
   };
-  if (input->GetIf<Join>() != nullptr &&
-      std::ranges::any_of(SplitConjunction(condition), can_fail_on_input) &&
-      std::ranges::none_of(ListNodes(input), IsCrossProduct)) {
-    operands_.push_back({input});
+  const bool is_divisible = filter != nullptr
+                                ? !CanRaiseError(filter->predicate, plan->inputs.front(), context_.analyzer)
+                                : join != nullptr && join->type != JoinType::kFull;
+  if (!is_divisible || (std::ranges::any_of(conditions, can_fail) && IsFilteredJoin(plan) &&
+                        !HasUnconnectedInputs(plan, context_.analyzer))) {
+    operands_.push_back({plan});
+  } else if (filter != nullptr) {
+    Flatten(plan->inputs[0], conditions);
+    AddConjuncts(filter->predicate);
   } else {
-    Flatten(input);
+    conditions.push_back(join->condition);
+    Flatten(plan->inputs[0], conditions);
+    if (join->type == JoinType::kInner) {
+      Flatten(plan->inputs[1], conditions);
+      AddConjuncts(join->condition);
+    } else {
+      AddDirectedJoin(plan);
+    }
   }
 }
 

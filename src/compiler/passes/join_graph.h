@@ -33,8 +33,7 @@ class JoinGraph {
   std::string DescribePlan(const PlanPtr& plan) const;
 
  private:
-  void Flatten(const PlanPtr& plan);
-  void FlattenInput(const PlanPtr& input, const ExpressionPtr& condition);
+  void Flatten(const PlanPtr& plan, std::vector<ExpressionPtr> conditions);
   void AddDirectedJoin(const PlanPtr& plan);
   void AddConjuncts(const ExpressionPtr& predicate);
   void SortOperands();

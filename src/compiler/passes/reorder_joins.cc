@@ -4,6 +4,7 @@
 
 #include "compiler/passes/join_keys.h"
 #include "compiler/passes/join_order_cost.h"
+#include "compiler/passes/separate_join_errors.h"
 #include "plan/expression_traits.h"
 
 namespace tercet {
@@ -197,7 +198,7 @@ PlanPtr ReorderGraph(const PlanPtr& plan, const AggregationKeys& keys, PassConte
 }  // namespace
 
 PlanPtr ReorderJoins(const PlanPtr& plan, PassContext& context) {
-  return ReorderGraph(plan, std::nullopt, context);
+  return ReorderGraph(SeparateJoinErrors(plan, context), std::nullopt, context);
 }
 
 }  // namespace tercet

@@ -85,10 +85,6 @@ WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n, range(400)) SELE
 -- expect import refusal: rowid
 SELECT max(rowid) FROM visits;
 
--- query: aggregate_on_subquery_order
--- expect import refusal: repeat the ORDER BY inside the call
-SELECT string_agg(diagnosis, ',') FROM (SELECT diagnosis FROM visits ORDER BY days);
-
 -- query: approximate_aggregate
 -- expect import refusal: aggregate approx_count_distinct
 SELECT approx_count_distinct(days) FROM visits;
@@ -112,10 +108,6 @@ SELECT sum(cost) OVER (ORDER BY days ROWS 2 PRECEDING EXCLUDE TIES) FROM visits;
 -- query: ignore_nulls
 -- expect import refusal: IGNORE NULLS
 SELECT lag(cost, 2 IGNORE NULLS) OVER (ORDER BY days) FROM visits;
-
--- query: window_on_subquery_order
--- expect import refusal: repeat the ORDER BY
-SELECT row_number() OVER (), days FROM (SELECT days FROM visits ORDER BY days);
 
 -- query: unnest
 -- expect import refusal: UNNEST
