@@ -3,7 +3,10 @@
 - **Found by** an independent reading of the documents' admitted limits, by a model.
 - **Symptom.** An owner delivers the same rows again, the recipient adds one customer to its watch list, and the two totals differ by that customer's exposure.
 - **Cause.** The rule of one answer per delivery compares versions. The log knows nothing about rows.
-- **Why it stays open.** Each possible fix was worked through, and none was implemented:
+- **Why it stays open.** The test's steps are those that the approval rules promise to accept: a new snapshot of every owner, and then a run. A fix must therefore keep equal rows from becoming a new snapshot, or break that promise.
+- **Failed attempt.** A prototype of `snapshot add` compared the hash of the rows with the previous snapshot's, at the owner, and refused equal rows. It stopped the test's second delivery, but 4 of the 16 cases of `consents` and `nightly_use`
+  failed too, because they deliver unchanged rows again. A table that did not change would have no delivery for that date, which every organization sees. It was dropped.
+- **Other options**, by argument only:
 
   | Fix | Why not |
   | --- | --- |

@@ -15,6 +15,11 @@
 A refusal that depended on those rows would disclose them to everyone. Removing the row on shares changes the answer, which must equal the reference. That removal exists as a disclosure rule, which an owner chooses.
 The last row is what those reports ask for: a maximum is a row's value by definition, and the example releases such maxima and keys.
 
+**Failed attempt.** A prototype treated every test that can select a few values of a protected string like one of the unique key. It refused `WHERE name = 'X'`, and none of the 2,216 accepted combinations of a report and a policy.
+It was dropped because it equally refuses the total of one city or of `purpose LIKE '%salary%'`, which run today, while a filter on an amount and a day still selects one row. The only remedy, adding the column to `keys`, would permit grouping by it.
+
+Further forms are refused since bugs 218 and 249 to 252.
+
 Conditions that imply a small group without testing its count, such as `min(id) = max(id)`, also pass. Refusing them would gain nothing, since a query may output `count(*)` beside its sum.
 
 **Tests.** `release_policy_test.cc` for the refusals. `disclosure_checks.sum_under_filter_on_one_name` shows the rest, and is expected to fail.

@@ -280,7 +280,7 @@ class StatisticLister {
     // A mere lookup has the bounds of its private input.
     if (reads_public_table && !is_selective) return false;
     if (BoundRepetitions(statistic.relation) > kMaxRepetitions) return false;
-    if (CanSelectEntity(statistic, analyzer_.GetCatalog())) return false;
+    if (CanSelectEntity(statistic, analyzer_)) return false;
     if (ids_.insert(statistic.id).second) statistics_.push_back(std::move(statistic));
     return !reads_public_table;
   }

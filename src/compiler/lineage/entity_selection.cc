@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "common/error.h"
 #include "compiler/lineage/column_cardinality.h"
 #include "compiler/lineage/output_lineage.h"
 #include "plan/plan_rewriting.h"
+#include "plan/public_database.h"
 
 namespace tercet {
 namespace {
@@ -18,11 +20,36 @@ bool HasOneRowPerEntity(const TableDefinition& table) {
   return std::ranges::find_first_of(table.keys, table.unique_keys) != table.keys.end();
 }
 
+bool CanHaveFewRows(const PlanPtr& public_plan, PlanAnalyzer& analyzer) {
+  constexpr uint64_t kMaxEvaluatedRowCount = 1 << 20;
+  if (ReadsLargePublicTable(public_plan, analyzer.GetCatalog()) ||
+      analyzer.GetRowBound(public_plan) > kMaxEvaluatedRowCount)
+    return true;
+  try {
+    return analyzer.GetDatabase().EvaluatePlan(public_plan).size() <= kFewValuesBound;
+  } catch (const UserError&) {
+    return true;
+  }
+}
+
+// The public tables in the public parts of `plan` that have few rows.
+ScannedColumns ListNarrowedPublicTables(const PlanPtr& plan, PlanAnalyzer& analyzer) {
+  if (analyzer.GetPlacement(plan).placement == Placement::kPublic)
+    return CanHaveFewRows(plan, analyzer) ? ListScannedColumns(plan) : ScannedColumns();
+  ScannedColumns tables;
+  for (const PlanPtr& input : plan->inputs) tables.merge(ListNarrowedPublicTables(input, analyzer));
+  return tables;
+}
+
 }  // namespace
 
-bool CanSelectEntity(const SizeStatistic& statistic, const Catalog& catalog) {
+bool CanSelectEntity(const SizeStatistic& statistic, PlanAnalyzer& analyzer) {
+  const Catalog& catalog = analyzer.GetCatalog();
+  const ScannedColumns narrowed_tables = ListNarrowedPublicTables(statistic.relation, analyzer);
   const Federation& federation = catalog.federation;
-  const auto has_many_values = [&](const ColumnReference& column) { return !HasFewValues(catalog, column); };
+  const auto has_many_values = [&](const ColumnReference& column) {
+    return !narrowed_tables.contains(column.table) && !HasFewValues(catalog, column);
+  };
   const OutputLineage lineage =
       TraceOutputs({ProjectKey(statistic)}, federation, {.has_many_values = has_many_values});
   const bool has_join = std::ranges::any_of(

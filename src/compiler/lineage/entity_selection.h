@@ -1,8 +1,9 @@
 // Tells whether the size of a relation can be that of one customer, account or other entity that the query's
-// author chose. The verdict reads no rows: a bound that is withheld for some data would disclose that data.
+// author chose. The verdict reads no private rows: a bound that is withheld for some data would disclose that
+// data.
 #pragma once
 
-#include "catalog/catalog.h"
+#include "plan/properties.h"
 #include "plan/size_statistic.h"
 
 namespace tercet {
@@ -13,6 +14,7 @@ namespace tercet {
 //     prefix or a small remainder;
 //   - a few values of a many-valued BIGINT column, which may be an undeclared identifier; or
 //   - a few values of any many-valued column of a table with one row per entity, if the relation has a join.
-bool CanSelectEntity(const SizeStatistic& statistic, const Catalog& catalog);
+// A public table of which the relation keeps few rows counts as constants.
+bool CanSelectEntity(const SizeStatistic& statistic, PlanAnalyzer& analyzer);
 
 }  // namespace tercet

@@ -1,0 +1,52 @@
+"""Public rows and query texts that an analyst chooses do not defeat the size guard or an owner's review."""
+
+import json
+
+import nightly_use
+import privacy
+from support import Federation, check_condition, check_success, is_refusal
+
+
+def case_size_under_filter_of_public_table(federation: Federation) -> None:
+    """No size is published for the loans of one customer that a filter or a recursion takes from a table."""
+    nightly_use.start_with_approved_sizes(
+        federation,
+        """CREATE TABLE loans (customer BIGINT NOT NULL, amount BIGINT);
+           CREATE TABLE tree (k BIGINT NOT NULL, parent BIGINT);""",
+        '[tables.loans]\nowners = ["b", "c"]\nkeys = [["customer"]]\n'
+        '[tables.tree]\npublic = true\nunique = [["k"]]\n',
+    )
+    loans = "SELECT if(range < 100000, 7, range % 3000) AS customer, range AS amount FROM range(400000)"
+    for owner in "bc":
+        federation.load_table(owner, "loans", loans)
+    federation.load_table(
+        "a", "tree", "SELECT range AS k, if(range = 7, NULL, -1) AS parent FROM range(1000)"
+    )
+    recursion = """WITH RECURSIVE roots(k) AS (SELECT k FROM tree WHERE parent IS NULL
+                   UNION ALL SELECT tree.k FROM tree JOIN roots ON parent = roots.k) FROM roots"""
+    for clause, is_measured in {
+        "JOIN tree ON customer = k WHERE parent IS NULL": False,
+        "WHERE customer IN (SELECT k FROM tree WHERE parent IS NULL)": False,
+        f"WHERE customer IN ({recursion})": False,
+        "JOIN tree ON customer = k WHERE parent = -1": True,
+    }.items():
+        query_file = federation.write_query(f"SELECT median(amount) FROM loans {clause}")
+        federation.approve_query(query_file, ["b", "c"])
+        result = federation.run_command("explain", query_file, "--size-statistics")
+        bounds = [statistic["bounds"] for statistic in json.loads(check_success(result, "`explain`").stdout)]
+        check_condition(any(bounds) == is_measured, f"is_measured = {is_measured} for {clause}", bounds)
+
+
+def case_colliding_query_ids(federation: Federation) -> None:
+    """`approve --id` refuses an ID that two requests share. A birthday search found these texts."""
+    privacy.start_loans(federation)
+    for sql in (
+        "SELECT count(*) FROM loans t23483252",
+        "SELECT customer, sum(amount) FROM loans GROUP BY 1 LIMIT 10002659000",
+    ):
+        federation.run_query(federation.write_query(sql))
+    result = federation.run_command("approvals", "--format", "json", organization="b")
+    ids = [request["id"] for request in json.loads(check_success(result, "`approvals`").stdout)]
+    check_condition(len(ids) == 2 and ids[0] == ids[1], "two requests with one ID", ids)
+    result = federation.run_command("approve", "--id", ids[0], organization="b")
+    check_condition(is_refusal(result, "two different queries"), "a refusal of the ambiguous ID", result)
