@@ -13,6 +13,7 @@
 
 #include "cli/commands.h"
 #include "cli/decimal_options.h"
+#include "cli/empty_options.h"
 #include "cli/help.h"
 #include "common/error.h"
 #include "common/system_memory.h"
@@ -71,6 +72,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   AddCommands(app);
   CompleteHelp(app);
   ReadIntegersAsDecimal(app);
+  RefuseEmptyValues(app);
   try {
     app.parse(argument_count, arguments);
     if (!std::cout.flush()) throw EnvironmentError("cannot write to standard output, which is incomplete");

@@ -53,9 +53,15 @@ std::string ComputeApprovalHash(const BatchQuery& query) {
   return query.template_id.empty() ? ComputeSha256Hex(query.sql) : query.template_id;
 }
 
+std::set<std::string> Approvals::ListTemplateTexts(const std::string& template_id) const {
+  const auto texts = template_texts_.find(template_id);
+  return texts == template_texts_.end() ? std::set<std::string>() : texts->second;
+}
+
 void Approvals::StoreApproval(const LogEntry& entry, const ApprovalRecord& record, ApprovedQuery query,
                               int format) {
   const std::string& owner = entry.statement.author;
+  if (query.query_template) template_texts_[query.sql_hash].insert(query.sql);
   Decision& decision = decisions_[{owner, query.sql_hash, record.recipient}];
   decision.order = {record.start_nanoseconds, record.base_index};
   Approval& approval = decision.approvals[record.policy_hash];

@@ -61,6 +61,8 @@ class Approvals {
   }
   // An empty `policy_hash` lists those of every policy, with the ended ones.
   std::vector<const Approval*> ListApprovals(const std::string& policy_hash) const;
+  // The files of the template `template_id` that an owner has ever approved.
+  std::set<std::string> ListTemplateTexts(const std::string& template_id) const;
 
  private:
   using Key = std::array<std::string, 3>;  // owner, SQL hash, recipient
@@ -77,6 +79,7 @@ class Approvals {
       const std::string& owner, const std::string& recipient) const;
 
   std::map<Key, Decision> decisions_;
+  std::map<std::string, std::set<std::string>> template_texts_;  // by template ID
   std::set<std::pair<std::string, CommandOrder>> withdrawals_;
   std::map<Key, CommandOrder> query_orders_;  // of the latest approvals of format 3, by query ID for the hash
 };

@@ -156,10 +156,11 @@ std::optional<std::string> FindApprovedLayout(const CoordinatorContext& context,
   });
 }
 
-// Those of each owner, since each chooses its permitted values.
-std::vector<std::string> ListApprovedTemplates(const CoordinatorContext& context) {
+// Those of each owner, since each chooses its permitted values; of `logged_template_id`, also ended ones.
+std::vector<std::string> ListApprovedTemplates(const CoordinatorContext& context,
+                                               const std::string& logged_template_id) {
   return context.log.ReadState([&](const LogState& state) {
-    std::set<std::string> texts;
+    std::set<std::string> texts = state.GetApprovals().ListTemplateTexts(logged_template_id);
     for (const Approval* approval : state.GetApprovals().ListApprovals(context.federation.policy_hash)) {
       if (approval->recipient == context.organization && approval->query.query_template)
         texts.insert(approval->query.sql);
@@ -169,9 +170,10 @@ std::vector<std::string> ListApprovedTemplates(const CoordinatorContext& context
 }
 
 std::vector<Submission> ListTemplateSubmissions(const CoordinatorContext& context,
-                                                const std::string& statement) {
+                                                const std::string& statement,
+                                                const std::string& logged_template_id) {
   std::vector<Submission> submissions;
-  for (const std::string& sql : ListApprovedTemplates(context)) {
+  for (const std::string& sql : ListApprovedTemplates(context, logged_template_id)) {
     const std::optional<QueryTemplate> query_template = ParseTemplate(sql);
     const auto arguments = query_template ? MatchTemplate(*query_template, statement) : std::nullopt;
     if (!arguments) continue;
@@ -260,7 +262,8 @@ BatchRequest MatchApprovedQuery(const CoordinatorContext& context, BatchRequest 
   std::vector<Submission> submissions = {{normalized}, {query.sql}};
   if (std::optional<std::string> layout = FindApprovedLayout(context, normalized))
     submissions.push_back({*layout});
-  std::ranges::move(ListTemplateSubmissions(context, normalized), std::back_inserter(submissions));
+  std::ranges::move(ListTemplateSubmissions(context, normalized, batch ? logged_query->template_id : ""),
+                    std::back_inserter(submissions));
   const Submission& best = *std::ranges::max_element(submissions, {}, [&](const Submission& submission) {
     const bool is_logged = batch && !submission.arguments.empty() &&
                            ParseTemplate(submission.sql)->ComputeId() == logged_query->template_id;

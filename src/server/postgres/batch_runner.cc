@@ -34,9 +34,15 @@ size_t FindQuery(const BatchStatus& status, const std::string& query_name) {
                   status.batch_id, status.queries.size()));
 }
 
-std::string_view GetErrorCode(QueryState state) {
-  if (state == QueryState::kRefused) return sqlstate::kInsufficientPrivilege;
-  return state == QueryState::kCancelled ? sqlstate::kQueryCanceled : sqlstate::kDataException;
+std::string_view GetErrorCode(const QueryStatus& query) {
+  if (query.state == QueryState::kCancelled) return sqlstate::kQueryCanceled;
+  if (query.state != QueryState::kRefused) return sqlstate::kDataException;
+  // The log keeps only the text of a refusal.
+  const std::string refusal = query.error.value_or("");
+  if (refusal.starts_with("catalog error") && refusal.find(": Table with name") != std::string::npos)
+    return sqlstate::kUndefinedTable;
+  const bool is_invalid = refusal.starts_with("catalog error") || refusal.starts_with("binder error");
+  return is_invalid ? sqlstate::kInvalidStatement : sqlstate::kInsufficientPrivilege;
 }
 
 }  // namespace
@@ -147,7 +153,7 @@ PackedRows BatchRunner::FetchOutcome(const BatchStatus& status, size_t query_ind
   const QueryStatus& query = status.queries.at(query_index);
   if (query.state != QueryState::kReleased) {
     throw PostgresError(
-        GetErrorCode(query.state),
+        GetErrorCode(query),
         fmt::format("{} {}: {}", query.name, FormatQueryState(query.state), query.error.value_or("")));
   }
   return RetryCall([&] { return services_.fetch_answer(status.GetExactId(), query.name); });

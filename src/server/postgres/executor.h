@@ -7,6 +7,7 @@
 
 #include "common/sql_type.h"
 #include "server/answers/packed_rows.h"
+#include "server/postgres/parameter_types.h"
 #include "server/postgres/types.h"
 
 namespace tercet::postgres {
@@ -24,9 +25,9 @@ class Executor {
   // The result's columns, if it has any; rows are ignored. Admits no query, and changes no setting.
   virtual std::optional<RowSet> DescribeStatement(const std::string& sql) = 0;
   // As in parameter_types.h. Here `sql` has its parameters.
-  virtual std::vector<std::optional<SqlType>> InferParameterTypes(
-      const std::string& /*sql*/, const std::vector<TypeOid>& declared_types) {
-    return std::vector<std::optional<SqlType>>(declared_types.size());
+  virtual std::vector<InferredType> InferParameterTypes(const std::string& /*sql*/,
+                                                        const std::vector<TypeOid>& declared_types) {
+    return std::vector<InferredType>(declared_types.size());
   }
   virtual StatementResult ExecuteStatement(const std::string& sql) = 0;
 };

@@ -11,31 +11,62 @@
 #include "server/sql/sql_tokens.h"
 
 namespace tercet::postgres {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InferredType, type, is_overloaded)
+
 namespace {
 
 using nlohmann::json;
 
 constexpr size_t kMaxInferredUseCount = 256;  // each takes a few bindings of the statement
 
-// The type of the parameter in `plan`, or that of a cast to DOUBLE around it.
-std::optional<SqlType> FindParameterType(const json& plan) {
-  const auto is_parameter = [](const json& node) {
-    return node.is_object() && node.value("expression_class", json()) == "BOUND_PARAMETER";
-  };
+// A type of a higher rank holds the values that a client would pass for the lower ones of its family.
+int GetTypeRank(const std::optional<SqlType>& type) {
+  using enum TypeOid;
+  constexpr std::array kOrder = {kText, kBool, kInt2, kInt4, kInt8, kFloat8, kNumeric, kDate, kTimestamp};
+  return type ? static_cast<int>(std::ranges::find(kOrder, GetResultType(*type).oid) - kOrder.begin()) : -1;
+}
+
+// The objects in `plan` whose expression_class is `name`.
+std::vector<const json*> ListExpressions(const json& plan, const char* name) {
+  std::vector<const json*> expressions;
   for (std::vector<const json*> pending = {&plan}; !pending.empty();) {
     const json& node = *pending.back();
     pending.pop_back();
-    if (is_parameter(node) ||
-        (node.is_object() && node.value("expression_class", json()) == "BOUND_CAST" &&
-         is_parameter(node.at("child")) && node.at("return_type").at("id") == "DOUBLE")) {
-      const std::string name = node.at("return_type").at("id");
-      return name == "DECIMAL" ? MakeDecimalType(38, 0) : ParseType(name);
-    }
+    if (node.is_object() && node.value("expression_class", json()) == name) expressions.push_back(&node);
     for (const json& child : node) {
       if (child.is_structured()) pending.push_back(&child);
     }
   }
-  return std::nullopt;
+  return expressions;
+}
+
+bool IsParameter(const json& expression) { return expression.at("expression_class") == "BOUND_PARAMETER"; }
+
+// The binder copies the parameter for each branch of `CASE $1 WHEN`.
+std::optional<SqlType> FindParameterType(const json& plan) {
+  std::optional<SqlType> best_type;
+  for (const json* parameter : ListExpressions(plan, "BOUND_PARAMETER")) {
+    const std::string name = parameter->at("return_type").at("id");
+    const SqlType type = name == "DECIMAL" ? MakeDecimalType(38, 0) : ParseType(name);
+    if (GetTypeRank(type) > GetTypeRank(best_type)) best_type = type;
+  }
+  return best_type;
+}
+
+bool CastsParameterToDouble(const json& plan) {
+  return FindParameterType(plan) == ParseType("DOUBLE") ||
+         std::ranges::any_of(ListExpressions(plan, "BOUND_CAST"), [](const json* cast) {
+           return IsParameter(cast->at("child")) && cast->at("return_type").at("id") == "DOUBLE";
+         });
+}
+
+// Whether the parameter, a DATE, is an operand of a difference in days.
+bool SubtractsDates(const json& plan) {
+  return std::ranges::any_of(ListExpressions(plan, "BOUND_FUNCTION"), [](const json* call) {
+    return call->at("name") == "-" && call->at("return_type").at("id") == "BIGINT" &&
+           std::any_of(call->at("children").begin(), call->at("children").end(), IsParameter);
+  });
 }
 
 // One use of a parameter: the text around it, in which every other use is a placeholder.
@@ -49,28 +80,32 @@ struct ParameterUse {
   std::string suffix;
 };
 
-std::optional<SqlType> InferTypeOfUse(PublicDatabase& database, const ParameterUse& use) {
-  std::optional<SqlType> type = FindParameterType(use.BindWith(database, "$1"));
-  if (type && type->kind != TypeKind::kOther) return type;
-  // DuckDB leaves the operand of an overloaded function open. The first type with which it binds applies.
+// DuckDB leaves the operand of an overloaded function open. The first type with which it binds applies,
+// unless it changes the operation: `//` of a DECIMAL does not truncate, and a difference of TIMESTAMPs is an
+// INTERVAL.
+std::optional<SqlType> SelectOverloadType(PublicDatabase& database, const ParameterUse& use) {
   const auto is_bound = [&](std::string_view literal) {
     const json plan = use.BindWith(database, literal);
     return plan.is_object() && plan.value("error", true) == false;
   };
   if (is_bound("NULL::VARCHAR")) return kVarcharType;
-  if (is_bound("1.5"))
-    return FindParameterType(use.BindWith(database, "($1::DECIMAL(9,2))")).value_or(MakeDecimalType(38, 0));
+  if (is_bound("0.5")) {
+    if (!CastsParameterToDouble(use.BindWith(database, "($1::DECIMAL(9,2))"))) return MakeDecimalType(38, 0);
+    return ParseType(CastsParameterToDouble(use.BindWith(database, "($1::BIGINT)")) ? "DOUBLE" : "BIGINT");
+  }
+  if (SubtractsDates(use.BindWith(database, "($1::DATE)"))) return ParseType("DATE");
   for (const char* name : {"INTEGER", "TIMESTAMP", "DATE", "BOOLEAN"}) {
     if (is_bound(fmt::format("NULL::{}", name))) return ParseType(name);
   }
   return std::nullopt;
 }
 
-// A type of a higher rank holds the values that a client would pass for the lower ones of its family.
-int GetTypeRank(const std::optional<SqlType>& type) {
-  using enum TypeOid;
-  constexpr std::array kOrder = {kText, kBool, kInt2, kInt4, kInt8, kFloat8, kNumeric, kDate, kTimestamp};
-  return type ? static_cast<int>(std::ranges::find(kOrder, GetResultType(*type).oid) - kOrder.begin()) : -1;
+InferredType InferTypeOfUse(PublicDatabase& database, const ParameterUse& use) {
+  const json plan = use.BindWith(database, "$1");
+  if (CastsParameterToDouble(plan)) return {ParseType("DOUBLE")};
+  const std::optional<SqlType> type = FindParameterType(plan);
+  if (type && type->kind != TypeKind::kOther) return {type};
+  return {SelectOverloadType(database, use), /*is_overloaded=*/true};
 }
 
 json InferRequestedTypes(const json& request) {
@@ -78,17 +113,17 @@ json InferRequestedTypes(const json& request) {
   PublicDatabase database(catalog);
   const auto sql = request.at("sql").get<std::string>();
   const auto declared_types = request.at("declared_types").get<std::vector<TypeOid>>();
-  std::vector<std::optional<SqlType>> types(declared_types.size());
+  std::vector<InferredType> types(declared_types.size());
   // An untyped NULL in place of another parameter can make a call ambiguous, as in year($1) + month($2).
   for (const char* open_placeholder : {"NULL", "NULL::DATE", "NULL::INTEGER"}) {
     std::vector<std::string> placeholders;
     std::vector<bool> is_open;
     for (size_t index = 0; index < types.size(); ++index) {
-      is_open.push_back(IsStringType(declared_types[index]) && !types[index]);
-      placeholders.push_back(
-          is_open.back()
-              ? open_placeholder
-              : FormatPlaceholder(types[index] ? GetResultType(*types[index]).oid : declared_types[index]));
+      is_open.push_back(IsStringType(declared_types[index]) && !types[index].type);
+      placeholders.push_back(is_open.back()
+                                 ? open_placeholder
+                                 : FormatPlaceholder(types[index].type ? GetResultType(*types[index].type).oid
+                                                                       : declared_types[index]));
     }
     size_t use_count = 0;
     for (const SqlToken& token : TokenizeSql(sql)) {
@@ -96,10 +131,14 @@ json InferRequestedTypes(const json& request) {
       const size_t index = CountParameters(token.text) - 1;
       if (!is_open.at(index) || ++use_count > kMaxInferredUseCount) continue;
       const size_t offset = token.text.data() - sql.data();
-      const std::optional<SqlType> type =
+      const auto [type, is_overloaded] =
           InferTypeOfUse(database, {BindParameters(sql.substr(0, offset), placeholders),
                                     BindParameters(sql.substr(offset + token.text.size()), placeholders)});
-      if (GetTypeRank(type) > GetTypeRank(types[index])) types[index] = type;
+      if (!type) continue;
+      types[index].is_overloaded |= is_overloaded;
+      if (GetTypeRank(type) <= GetTypeRank(types[index].type)) continue;
+      types[index].type = type;
+      placeholders[index] = FormatPlaceholder(GetResultType(*type).oid);
     }
   }
   return types;
@@ -109,8 +148,8 @@ json InferRequestedTypes(const json& request) {
 
 const IsolatedFunction kInferParameterTypes{"infer_parameter_types", InferRequestedTypes};
 
-std::vector<std::optional<SqlType>> InferParameterTypes(const Federation& federation, const std::string& sql,
-                                                        const std::vector<TypeOid>& declared_types) {
+std::vector<InferredType> InferParameterTypes(const Federation& federation, const std::string& sql,
+                                              const std::vector<TypeOid>& declared_types) {
   try {
     return CallIsolated(
         kInferParameterTypes,

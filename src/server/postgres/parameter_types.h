@@ -11,12 +11,18 @@
 
 namespace tercet::postgres {
 
+struct InferredType {
+  // std::nullopt if the declared type is not a string, or if the statement binds with no type.
+  std::optional<SqlType> type;
+  // The parameter is an operand of an overloaded function, so a string literal need not get `type`.
+  bool is_overloaded = false;
+};
+
 extern const IsolatedFunction kInferParameterTypes;
 
-// Parallel to `declared_types`; std::nullopt for a type other than a string, and if `sql` binds with no type.
-// A parameter with several uses gets the type that loses no digit or time in any of them. Binds `sql` in a
-// child process. Throws UserError or EnvironmentError.
-std::vector<std::optional<SqlType>> InferParameterTypes(const Federation& federation, const std::string& sql,
-                                                        const std::vector<TypeOid>& declared_types);
+// Parallel to `declared_types`. A parameter with several uses gets the type that loses no digit or time in
+// any of them. Binds `sql` in a child process. Throws UserError or EnvironmentError.
+std::vector<InferredType> InferParameterTypes(const Federation& federation, const std::string& sql,
+                                              const std::vector<TypeOid>& declared_types);
 
 }  // namespace tercet::postgres

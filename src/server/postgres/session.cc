@@ -192,18 +192,31 @@ void Session::HandleDescribe(FieldReader reader) {
   }
   PreparedStatement& statement = GetStatement(name);
   std::string description;
-  std::vector<std::string> placeholders;
   AppendBigEndian(description, static_cast<uint16_t>(statement.parameter_types.size()));
   for (size_t index = 0; index < statement.parameter_types.size(); ++index) {
     // Clients such as asyncpg leave the types open, and encode their values as the server describes them.
-    const std::optional<SqlType>& inferred_type = InferTypes(statement).at(index);
     TypeOid& type = statement.parameter_types[index];
-    if (type == TypeOid::kUnspecified) type = GetResultType(inferred_type.value_or(kVarcharType)).oid;
+    if (type == TypeOid::kUnspecified)
+      type = GetResultType(InferTypes(statement).at(index).type.value_or(kVarcharType)).oid;
     AppendBigEndian(description, static_cast<uint32_t>(type));
-    placeholders.push_back(inferred_type == kVarcharType ? "NULL::VARCHAR" : FormatPlaceholder(type));
   }
+  const std::vector<InferredType>& inferred_types = InferTypes(statement);
   stream_.SendMessage('t', description);
-  *statement.description = SendDescription(BindParameters(statement.sql, placeholders), {});
+  const auto describe_with = [&](const char* string_placeholder) {
+    std::vector<std::string> placeholders;
+    for (size_t index = 0; index < inferred_types.size(); ++index) {
+      placeholders.push_back(inferred_types[index].type == kVarcharType
+                                 ? string_placeholder
+                                 : FormatPlaceholder(statement.parameter_types[index]));
+    }
+    *statement.description = SendDescription(BindParameters(statement.sql, placeholders), {});
+  };
+  // DuckDB folds `x || NULL` to an INTEGER. 'day' is valid as a pattern, a format and a date's unit.
+  try {
+    describe_with("'day'");
+  } catch (const UserError&) {
+    describe_with("NULL::VARCHAR");
+  }
 }
 
 void Session::HandleExecute(FieldReader reader) {
@@ -224,11 +237,11 @@ void Session::HandleClose(FieldReader reader) {
   stream_.SendMessage('3');
 }
 
-const std::vector<std::optional<SqlType>>& Session::InferTypes(PreparedStatement& statement) {
+const std::vector<InferredType>& Session::InferTypes(PreparedStatement& statement) {
   if (!statement.inferred_types) {
     statement.inferred_types = std::ranges::any_of(statement.declared_types, IsStringType)
                                    ? executor_.InferParameterTypes(statement.sql, statement.declared_types)
-                                   : std::vector<std::optional<SqlType>>(statement.declared_types.size());
+                                   : std::vector<InferredType>(statement.declared_types.size());
   }
   return *statement.inferred_types;
 }
@@ -247,9 +260,16 @@ std::vector<std::string> Session::ReadParameterLiterals(FieldReader& reader, Pre
     TypeOid type = statement.parameter_types[index];
     // JDBC describes a statement only at its fifth execution, which must not change the literal.
     if (value && !binary_flags[index] && statement.declared_types[index] == TypeOid::kUnspecified) {
-      if (IsZonedTimestamp(*value)) type = TypeOid::kText;
-      if (IsZonedDate(*value))
-        type = GetResultType(InferTypes(statement).at(index).value_or(kVarcharType)).oid;
+      const bool is_timestamp = IsZonedTimestamp(*value);
+      if (is_timestamp || IsZonedDate(*value)) {
+        const InferredType& inferred = InferTypes(statement).at(index);
+        type = GetResultType(inferred.type.value_or(kVarcharType)).oid;
+        // Where a string means the same, it stays one, as in the texts that owners have approved.
+        if (is_timestamp)
+          type = inferred.is_overloaded && (type == TypeOid::kDate || type == TypeOid::kTimestamp)
+                     ? TypeOid::kTimestamp
+                     : TypeOid::kText;
+      }
     }
     literals.push_back(FormatParameter(type, binary_flags[index], value));
   }

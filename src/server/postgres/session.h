@@ -33,7 +33,7 @@ class Session {
     std::string sql;
     std::vector<TypeOid> declared_types;
     std::vector<TypeOid> parameter_types;  // as the client knows them: declared, or else described
-    std::optional<std::vector<std::optional<SqlType>>> inferred_types;
+    std::optional<std::vector<InferredType>> inferred_types;
     // The last one that the client received for the statement or one of its portals.
     std::shared_ptr<std::optional<RowDescription>> description =
         std::make_shared<std::optional<RowDescription>>();
@@ -57,7 +57,7 @@ class Session {
   void HandleClose(FieldReader reader);
   void SendReadyForQuery();
 
-  const std::vector<std::optional<SqlType>>& InferTypes(PreparedStatement& statement);
+  const std::vector<InferredType>& InferTypes(PreparedStatement& statement);
   std::vector<std::string> ReadParameterLiterals(FieldReader& reader, PreparedStatement& statement);
   // std::nullopt if `sql` returns no rows.
   std::optional<RowSet> DescribeRows(const std::string& sql);

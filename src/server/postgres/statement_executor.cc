@@ -29,8 +29,8 @@ std::optional<RowSet> StatementExecutor::DescribeStatement(const std::string& sq
   return RowSet{described_rows_->column_names, described_rows_->column_types};
 }
 
-std::vector<std::optional<SqlType>> StatementExecutor::InferParameterTypes(
-    const std::string& sql, const std::vector<TypeOid>& declared_types) {
+std::vector<InferredType> StatementExecutor::InferParameterTypes(const std::string& sql,
+                                                                 const std::vector<TypeOid>& declared_types) {
   return postgres::InferParameterTypes(federation_, sql, declared_types);
 }
 

@@ -22,8 +22,8 @@ class StatementExecutor : public Executor {
         batch_runner_(services, settings, client) {}
 
   std::optional<RowSet> DescribeStatement(const std::string& sql) override;
-  std::vector<std::optional<SqlType>> InferParameterTypes(
-      const std::string& sql, const std::vector<TypeOid>& declared_types) override;
+  std::vector<InferredType> InferParameterTypes(const std::string& sql,
+                                                const std::vector<TypeOid>& declared_types) override;
   StatementResult ExecuteStatement(const std::string& sql) override;
 
  private:

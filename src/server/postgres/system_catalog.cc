@@ -116,6 +116,10 @@ std::string TranslateCatalogSyntax(const std::string& sql, const std::string& us
     } else if (const std::string_view text = tokens[index].text;
                text.starts_with("'{") && text.ends_with("}'") && is_at(3, "text") && is_at(4, "[")) {
       translated += "'[" + std::string(text.substr(2, text.size() - 4)) + "]'";
+    } else if (is_at(0, "regexp_full_match") && is_at(1, "(")) {
+      throw PostgresError(sqlstate::kFeatureNotSupported,
+                          "in a query that reads no table of the federation, regexp_full_match is "
+                          "unavailable; use SIMILAR TO");
     } else if (is_at(0, "similar") && is_at(1, "to")) {
       // The catalog's regexp_full_match also accepts a part of the string.
       if (index + 2 >= tokens.size() || !tokens[index + 2].text.starts_with('\'') || is_at(3, "|")) {

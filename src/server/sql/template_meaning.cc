@@ -1,9 +1,12 @@
 #include "server/sql/template_meaning.h"
 
+#include <algorithm>
+#include <limits>
 #include <set>
 
 #include "plan/public_database.h"
 #include "server/plans/query_screen.h"
+#include "server/sql/template_parser.h"
 
 namespace tercet {
 namespace {
@@ -20,8 +23,9 @@ std::string GetTypeFamily(const json& type) {
 }
 
 const json& GetType(const json& expression) {
-  return expression.contains("return_type") ? expression.at("return_type")
-                                            : expression.at("value").at("type");
+  static const json kBoolean = {{"id", "BOOLEAN"}, {"type_info", nullptr}};  // predicates state no type
+  if (expression.contains("return_type")) return expression.at("return_type");
+  return expression.contains("value") ? expression.at("value").at("type") : kBoolean;
 }
 
 size_t GetScale(const json& type) {
@@ -29,48 +33,103 @@ size_t GetScale(const json& type) {
   return details.is_object() ? details.value("scale", size_t{0}) : 0;
 }
 
-size_t CountFractionDigits(const std::string& number) {
-  const size_t point_offset = number.find('.');
-  return point_offset == std::string::npos ? 0 : number.find_last_not_of('0') - point_offset;
+// Whether the result of the function `name` depends only on the values of its exact arguments.
+bool IgnoresWidthAndScale(const std::string& name) {
+  static const std::set<std::string> kNames = {
+      "+",        "-",     "*",     "/",    "//",        "%",       "abs",     "sign", "least",
+      "greatest", "round", "floor", "ceil", "ceiling",   "trunc",   "sum",     "avg",  "count",
+      "min",      "max",   "first", "last", "any_value", "arg_min", "arg_max", "mode", "quantile_disc"};
+  return kNames.contains(name);
 }
 
-json MakeOutline(const json& node);
-
-json MakeCastOutline(const json& cast) {
-  const json& child = cast.at("child");
-  json outline = MakeOutline(child);
-  const std::string family = GetTypeFamily(cast.at("return_type"));
-  const bool has_type = child.contains("return_type") || child.contains("value");
-  if (has_type && family == GetTypeFamily(GetType(child))) return outline;
-  // The text of a DECIMAL depends on its scale.
-  if (family == "VARCHAR" && has_type) return {family, outline, GetScale(GetType(child))};
-  if (outline != kConstant) return {family, outline};
-  // A string that is compared with a number is rounded to that number's scale.
-  const json text = child.value(json::json_pointer("/value/value"), json());
-  const bool is_rounded =
-      family == "exact" && text.is_string() && CountFractionDigits(text) > GetScale(cast.at("return_type"));
-  return is_rounded ? json{family, text} : outline;
-}
-
-json MakeOutline(const json& node) {
-  static const std::set<std::string> kScalarKeys = {"type", "name", "index"};
-  json outline = json::array();
-  if (node.is_object()) {
-    const std::string expression_class = node.value("expression_class", "");
-    if (node.contains("type_info")) return nullptr;
-    if (expression_class == "BOUND_CONSTANT") return kConstant;
-    if (expression_class == "BOUND_CAST") return MakeCastOutline(node);
-    if (expression_class == "BOUND_FUNCTION") outline.push_back(GetTypeFamily(node.at("return_type")));
+// What the meaning of `expression` depends on among the types of its operands.
+json ListOperandTypes(const json& expression) {
+  json types = json::array();
+  for (const char* key : {"left", "input"}) {
+    if (expression.contains(key)) types.push_back(GetTypeFamily(GetType(expression.at(key))));
   }
-  for (const auto& [key, child] : node.items()) {
-    if (!child.is_structured()) {
-      if (kScalarKeys.contains(key)) outline.push_back(child);
-    } else if (key != "function_data" && !key.ends_with("arguments")) {
-      outline.push_back(MakeOutline(child));
+  if (!expression.contains("children")) return types;
+  const json name = expression.value("name", json());
+  for (const json& child : expression.at("children")) {
+    const json& type = GetType(child);
+    types.push_back(GetTypeFamily(type));
+    if (types.back() != "exact" || !name.is_string() || IgnoresWidthAndScale(name)) continue;
+    // median interpolates at its argument's scale, and bit_count counts in its width.
+    const bool is_scalar = expression.at("expression_class") == "BOUND_FUNCTION";
+    types.push_back({GetScale(type), is_scalar ? type.at("id") : json(type.at("id") == "DECIMAL")});
+  }
+  return types;
+}
+
+// Whether the cast of `expression` to DOUBLE rounds twice because of its scale, as it does beyond 15 digits.
+bool IsRoundedTwice(const json& expression) {
+  constexpr size_t kMaxComputedScale = 12;
+  const size_t scale = GetScale(GetType(expression));
+  const json text = expression.value(json::json_pointer("/child/value/value"), json());
+  if (scale == 0 || !text.is_string()) return scale > kMaxComputedScale;
+  return text.get<std::string>().size() > std::numeric_limits<double>::digits10 + 1;
+}
+
+// A bound plan without the types of its constants and the casts that change no value.
+class PlanOutline {
+ public:
+  explicit PlanOutline(const json& plan) : outline_(MakeOutline(plan)) {}
+
+  // Whether this plan has the answer of `other` wherever that has one.
+  bool CanReplace(const PlanOutline& other) const {
+    return outline_ == other.outline_ &&
+           std::ranges::equal(
+               result_types_, other.result_types_,
+               [](const std::string& name, const std::string& other_name) {
+                 return name == other_name || name == "DECIMAL" || other_name == "DECIMAL" ||
+                        GetTypeRange(ParseType(name)).Contains(GetTypeRange(ParseType(other_name)));
+               });
+  }
+
+ private:
+  json MakeCastOutline(const json& cast) {
+    const json& child = cast.at("child");
+    json outline = MakeOutline(child);
+    const std::string family = GetTypeFamily(cast.at("return_type"));
+    if (family == GetTypeFamily(GetType(child))) return outline;
+    // The text of a DECIMAL depends on its scale.
+    if (family == "VARCHAR" || (family == "DOUBLE" && IsRoundedTwice(child)))
+      return {family, outline, GetScale(GetType(child))};
+    if (outline != kConstant) return {family, outline};
+    // A string that is compared with a number is rounded to that number's scale.
+    const json text = child.value(json::json_pointer("/value/value"), json());
+    const bool is_rounded =
+        family == "exact" && text.is_string() && CountFractionDigits(text) > GetScale(cast.at("return_type"));
+    return is_rounded ? json{family, text} : outline;
+  }
+
+  json MakeOutline(const json& node) {
+    static const std::set<std::string> kScalarKeys = {"type", "name", "index"};
+    json outline = json::array();
+    if (node.is_object()) {
+      const std::string expression_class = node.value("expression_class", "");
+      if (node.contains("type_info")) return nullptr;
+      if (expression_class == "BOUND_CONSTANT") return kConstant;
+      if (expression_class == "BOUND_CAST") return MakeCastOutline(node);
+      if (expression_class == "BOUND_FUNCTION") {
+        outline.push_back(GetTypeFamily(GetType(node)));
+        if (outline.back() == "exact") result_types_.push_back(GetType(node).at("id"));
+      }
+      if (!expression_class.empty()) outline.push_back(ListOperandTypes(node));
     }
+    for (const auto& [key, child] : node.items()) {
+      if (!child.is_structured()) {
+        if (kScalarKeys.contains(key)) outline.push_back(child);
+      } else if (key != "function_data" && !key.ends_with("arguments")) {
+        outline.push_back(MakeOutline(child));
+      }
+    }
+    return outline;
   }
-  return outline;
-}
+
+  std::vector<std::string> result_types_;  // of the functions with an exact result, which can overflow
+  json outline_;
+};
 
 json CompareBoundPlans(const json& request) {
   PublicDatabase database(Catalog{ParsePolicyDocument(request.at("policy").get<PolicyDocument>())});
@@ -78,7 +137,8 @@ json CompareBoundPlans(const json& request) {
     return json::parse(database.SerializePlan(request.at(key)), nullptr, /*allow_exceptions=*/false);
   };
   const json statement = bind_text("statement");
-  return !statement.contains("plans") || MakeOutline(statement) == MakeOutline(bind_text("bound_template"));
+  return !statement.contains("plans") ||
+         PlanOutline(bind_text("bound_template")).CanReplace(PlanOutline(statement));
 }
 
 }  // namespace

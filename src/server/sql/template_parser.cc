@@ -115,15 +115,18 @@ bool TakeFragment(Tokens& tokens, const std::string& fragment) {
 }
 
 // Whether a cast of `literal` to `type` leaves it the same value of a parameter of `parameter_type`.
-bool KeepsValue(const std::string& type, const std::string& literal, const SqlType& parameter_type) {
+bool KeepsValue(const std::string& type, bool has_precision, const std::string& literal,
+                const SqlType& parameter_type) {
   static const std::set<std::string> kIntegerTypes = {"smallint", "integer", "int", "bigint",
                                                       "int2",     "int4",    "int8"};
   if (type == "text" || type == "varchar") return true;
   if (type == "date") return parameter_type.kind == TypeKind::kDate;
   if (type == "bool" || type == "boolean") return parameter_type.kind == TypeKind::kBoolean;
-  return IsIntegerOrDecimal(parameter_type) &&
-         (type == "numeric" || type == "decimal" ||
-          (kIntegerTypes.contains(type) && literal.find('.') == std::string::npos));
+  if (!IsIntegerOrDecimal(parameter_type)) return false;
+  constexpr size_t kDefaultScale = 3;  // DuckDB's, for a DECIMAL without a precision
+  if (type == "numeric" || type == "decimal")
+    return has_precision || CountFractionDigits(literal) <= kDefaultScale;
+  return kIntegerTypes.contains(type) && literal.find('.') == std::string::npos;
 }
 
 // The ::type that some clients append to a literal. It may also spell the parameter's own type.
@@ -131,12 +134,17 @@ bool TakeCast(Tokens& tokens, const std::string& literal, const QueryParameter& 
   if (!TakeToken(tokens, ":") || !TakeToken(tokens, ":") || tokens.empty()) return false;
   const std::string type = std::exchange(tokens, tokens.subspan(1))[0].GetValue();
   const size_t offset = parameter.type.find('(');
-  if ((type == "numeric" || type == "decimal") && offset != std::string::npos)
-    TakeFragment(tokens, parameter.type.substr(offset));
-  return KeepsValue(type, literal, ParseType(parameter.type));
+  const bool has_precision = (type == "numeric" || type == "decimal") && offset != std::string::npos &&
+                             TakeFragment(tokens, parameter.type.substr(offset));
+  return KeepsValue(type, has_precision, literal, ParseType(parameter.type));
 }
 
 }  // namespace
+
+size_t CountFractionDigits(const std::string& number) {
+  const size_t point_offset = number.find('.');
+  return point_offset == std::string::npos ? 0 : number.find_last_not_of('0') - point_offset;
+}
 
 std::optional<QueryTemplate> ParseTemplate(std::string_view sql) {
   const std::string normalized = NormalizeSql(sql);

@@ -15,6 +15,9 @@
 
 namespace tercet {
 
+// The digits of `number` after its point, without trailing zeros.
+size_t CountFractionDigits(const std::string& number);
+
 // The template of NormalizeSql(sql); std::nullopt if `sql` has no parameter. Throws UserError if a parameter
 // lacks a valid declaration.
 std::optional<QueryTemplate> ParseTemplate(std::string_view sql);
