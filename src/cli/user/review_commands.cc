@@ -111,9 +111,10 @@ void RunApprove(const ReviewOptions& options) {
   }
   if (options.pins_inputs) request.pinned_inputs = PinnedInputs::kOfRecipient;
   if (options.pins_all_inputs) request.pinned_inputs = PinnedInputs::kAll;
+  // An expiry_time of 0 means none.
   if (!options.last_date.empty())
-    request.terms.expiry_time =
-        std::chrono::seconds(std::chrono::days(ParseIsoDate(options.last_date) + 1)).count();
+    request.terms.expiry_time = std::max<int64_t>(
+        1, std::chrono::seconds(std::chrono::days(ParseIsoDate(options.last_date) + 1)).count());
   const std::vector<ApprovalReport> reports = client->Approve(request, start_time);
   if (options.format == "json") {
     std::cout << FormatJson(reports);

@@ -11,10 +11,28 @@
 #include "server/coordinator/approval_list.h"
 #include "server/coordinator/policy_lookup.h"
 #include "server/coordinator/query_inputs.h"
+#include "server/sql/sql_tokens.h"
 #include "server/sql/template_parser.h"
 
 namespace tercet {
 namespace {
+
+// Whether `sql` is a template with a parameter inside COLUMNS(...).
+bool SelectsColumnsByArgument(const std::string& sql) {
+  const std::optional<QueryTemplate> query_template = ParseTemplate(sql);
+  if (!query_template) return false;
+  size_t depth = 0;  // of the parentheses from the outermost COLUMNS on
+  for (const std::string& fragment : query_template->fragments) {
+    bool follows_keyword = false;
+    for (const SqlToken& token : TokenizeSql(fragment)) {
+      if (token.Matches("(") && (depth > 0 || follows_keyword)) ++depth;
+      if (token.Matches(")") && depth > 0) --depth;
+      follows_keyword = token.Matches("columns");
+    }
+    if (depth > 0) return true;
+  }
+  return false;
+}
 
 // A policy, and the database that binds queries under it.
 class PolicyBinder {
@@ -31,6 +49,11 @@ class PolicyBinder {
         entry->second =
             BindQuery(database_, catalog_.federation, BindExampleArguments({{"", sql}}, {})[0].sql)
                 .read_columns;
+        if (!SelectsColumnsByArgument(sql)) return;
+        for (auto& [table, columns] : *entry->second) {
+          for (size_t index = 0; index < catalog_.federation.tables.at(table).columns.size(); ++index)
+            columns.insert(index);
+        }
       });
     }
     return entry->second;
@@ -91,10 +114,11 @@ class CarryOverJudge {
     if (!texts_) {
       texts_.emplace();
       for (const ApprovalInfo& info : ListApprovals(context_)) {
-        if (info.state != "requested" && !info.sql.empty()) (*texts_)[info.id] = info.sql;
+        if (info.state == "requested" || info.sql.empty()) continue;
+        for (const std::string& query_id : info.query_ids) (*texts_)[query_id] = info.sql;
       }
     }
-    return (*texts_)[AbbreviateQueryId(approval.query.query_id)];
+    return (*texts_)[approval.query.query_id];
   }
 
   // Null if no coordinator has the policy.
@@ -107,7 +131,7 @@ class CarryOverJudge {
   }
 
   const CoordinatorContext& context_;
-  std::optional<std::map<std::string, std::string>> texts_;        // by abbreviated ID
+  std::optional<std::map<std::string, std::string>> texts_;        // by unabbreviated ID
   std::map<std::string, std::unique_ptr<PolicyBinder>> policies_;  // by hash
 };
 

@@ -616,8 +616,7 @@ TEST(ReleasePolicyTest, AcceptsCoarseUsesOfARowNumber) {
        {"SELECT currency, sum(interest_rate) FILTER (n = 1), sum(interest_rate) FILTER (n <= 3) FROM {}",
         "SELECT currency, n <= 4, n <= 8, n <= 10, sum(interest_rate) FROM {}",
         "SELECT k, sum(interest_rate) FROM {} JOIN (VALUES (1), (5), (20)) t(k) ON n <= k",
-        "SELECT low, sum(interest_rate) FROM {} JOIN (VALUES (1, 10), (11, 99)) t(low, high) ON n BETWEEN "
-        "low AND high",
+        "SELECT a, sum(interest_rate) FROM {} JOIN (VALUES (1, 9), (10, 99)) t(a, b) ON n BETWEEN a AND b",
         "SELECT k, sum(interest_rate) FROM {} JOIN range(1, 101) t(k) ON 100 * n <= k * c",
         "SELECT currency, avg(interest_rate) FROM {} WHERE n IN ((c + 1) // 2, (c + 2) // 2)",
         "SELECT currency, avg(interest_rate) FROM {} WHERE n > 2 AND n <= c - 2",

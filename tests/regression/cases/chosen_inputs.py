@@ -6,6 +6,12 @@ import nightly_use
 import privacy
 from support import Federation, check_condition, check_success, is_refusal
 
+# A birthday search found these texts, whose IDs are equal.
+COLLIDING_TEXTS = (
+    "SELECT count(*) FROM loans t23483252",
+    "SELECT customer, sum(amount) FROM loans GROUP BY 1 LIMIT 10002659000",
+)
+
 
 def case_size_under_filter_of_public_table(federation: Federation) -> None:
     """No size is published for the loans of one customer that a filter or a recursion takes from a table."""
@@ -38,15 +44,21 @@ def case_size_under_filter_of_public_table(federation: Federation) -> None:
 
 
 def case_colliding_query_ids(federation: Federation) -> None:
-    """`approve --id` refuses an ID that two requests share. A birthday search found these texts."""
+    """`approve --id` refuses an ID that two requests share."""
     privacy.start_loans(federation)
-    for sql in (
-        "SELECT count(*) FROM loans t23483252",
-        "SELECT customer, sum(amount) FROM loans GROUP BY 1 LIMIT 10002659000",
-    ):
+    for sql in COLLIDING_TEXTS:
         federation.run_query(federation.write_query(sql))
     result = federation.run_command("approvals", "--format", "json", organization="b")
     ids = [request["id"] for request in json.loads(check_success(result, "`approvals`").stdout)]
     check_condition(len(ids) == 2 and ids[0] == ids[1], "two requests with one ID", ids)
     result = federation.run_command("approve", "--id", ids[0], organization="b")
     check_condition(is_refusal(result, "two different queries"), "a refusal of the ambiguous ID", result)
+
+
+def case_approval_until_last_day_before_epoch(federation: Federation) -> None:
+    """`--until 1969-12-31` gives no approval without an expiry."""
+    privacy.start_loans(federation)
+    query_file = federation.write_query(privacy.SUM_SQL)
+    federation.run_command("approve", query_file, "--until", "1969-12-31", organization="b")
+    result = federation.run_query(query_file)
+    check_condition(is_refusal(result, "not approved by b"), "a refusal", result)
