@@ -179,7 +179,12 @@ void CopyPolicy(Federation policy, const fs::path& directory) {
   std::string addresses;  // the hash omits them
   for (const auto& [name, organization] : policy.organizations)
     addresses += organization.coordinator_address + '\n';
-  const bool is_repeated = fs::exists(marker) && ReadFile(marker) == addresses;
+  // The marker holds each list of addresses that was copied. An earlier release wrote no markers.
+  const std::string separator = "--\n";
+  const std::string copied_lists = fs::exists(marker) ? ReadFile(marker) + separator : "";
+  const bool is_listed =
+      (separator + copied_lists).find(separator + addresses + separator) != std::string::npos;
+  const bool is_repeated = is_listed || !fs::exists(marker.parent_path());
   bool needs_write = true;
   if (fs::exists(path)) {
     const Federation existing = LoadFederation(path);
@@ -194,6 +199,13 @@ void CopyPolicy(Federation policy, const fs::path& directory) {
       const auto known = existing.organizations.find(name);
       if (known == existing.organizations.end()) continue;
       const Organization member = LoadMemberFile(directory, name);
+      const std::string& address = organization.coordinator_address;
+      if (const std::string& known_address = known->second.coordinator_address;
+          is_repeated && !address.empty() && !known_address.empty() && address != known_address) {
+        std::cerr << fmt::format(
+            "warning: kept the address {} of {}, although --policy has {}; to change it, edit {}\n",
+            known_address, name, address, path.string());
+      }
       // In the existing order, so that equal lists compare equal.
       organization.retired_ca_certificates =
           MergeOrganizations(known->second, organization).retired_ca_certificates;
@@ -207,7 +219,7 @@ void CopyPolicy(Federation policy, const fs::path& directory) {
     }
   }
   if (needs_write) WriteFederationFile(policy, directory);
-  WriteFileAtomically(marker, addresses);
+  if (!is_listed) WriteFileAtomically(marker, copied_lists + addresses);
 }
 
 // Validates everything before the first write, so that a refused command changes nothing.

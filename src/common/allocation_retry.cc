@@ -1,5 +1,7 @@
 #include "common/allocation_retry.h"
 
+#include <sys/resource.h>
+
 #include <chrono>
 #include <cstdlib>
 #include <new>
@@ -16,6 +18,19 @@ constexpr std::chrono::milliseconds kRetryInterval{10};
 // Another thread can take the memory between the probe and the retry.
 constexpr int kMaxAttemptCount = 8;
 
+rlim_t initial_data_limit = 0;
+rlim_t initial_address_space_limit = 0;
+
+rlim_t GetSoftLimit(int resource) {
+  rlimit limit{};
+  return getrlimit(resource, &limit) == 0 ? limit.rlim_cur : RLIM_INFINITY;
+}
+
+bool HasLoweredLimit() {
+  return GetSoftLimit(RLIMIT_DATA) < initial_data_limit ||
+         GetSoftLimit(RLIMIT_AS) < initial_address_space_limit;
+}
+
 bool HasMemoryForSmallAllocation() {
   void* volatile memory = std::malloc(kSmallAllocationBytes);
   const bool is_allocated = memory != nullptr;
@@ -26,9 +41,10 @@ bool HasMemoryForSmallAllocation() {
 // `operator new` calls it after each failure, and tries again if it returns. It is not told the size.
 void HandleFailedAllocation() {
   thread_local int attempt_count = 0;
-  const Clock::time_point deadline = Clock::now() + kShortageTimeout;
+  Clock::time_point deadline = Clock::now() + kShortageTimeout;
   while (!HasMemoryForSmallAllocation()) {
     attempt_count = 0;
+    if (HasLoweredLimit()) deadline = Clock::now() + kShortageTimeout;
     if (Clock::now() > deadline) throw std::bad_alloc();
     std::this_thread::sleep_for(kRetryInterval);
   }
@@ -39,6 +55,10 @@ void HandleFailedAllocation() {
 
 }  // namespace
 
-void RetrySmallAllocations() { std::set_new_handler(HandleFailedAllocation); }
+void RetrySmallAllocations() {
+  initial_data_limit = GetSoftLimit(RLIMIT_DATA);
+  initial_address_space_limit = GetSoftLimit(RLIMIT_AS);
+  std::set_new_handler(HandleFailedAllocation);
+}
 
 }  // namespace tercet

@@ -133,6 +133,11 @@ void LogState::ApplyRecord(const LogEntry& entry, DeliveryRecord record) {
       throw UserError("the snapshot was dropped or abandoned; add it again");
     if (FindSnapshotVersion(owner, snapshot.snapshot_id)) return;
     if (!snapshot.business_date.empty()) ParseIsoDate(snapshot.business_date);
+    if (snapshots_.contains(snapshot.kept_version) && snapshots_.at(snapshot.kept_version).is_dropped) {
+      throw UserError(fmt::format(
+          "snapshot {} of table {}, whose rows this one would keep, was dropped; repeat the command",
+          snapshot.kept_version, snapshot.table));
+    }
     if (!tables.insert(snapshot.table).second)
       throw UserError("the delivery has two snapshots of table " + snapshot.table);
     for (const auto& [version, later] : std::views::reverse(snapshots_)) {
@@ -204,10 +209,13 @@ void LogState::ApplyRecord(const LogEntry& entry, const DropRecord& record) {
     const PartKey part{snapshot.record->table, snapshot.owner};
     DeliveryOrder& order = delivery_orders_.at(part);
     if (snapshot.is_dropped && (record.is_pruning || format_ < 3)) return;
+    if (record.base_index != 0 && retention_indexes_[*version] > record.base_index)
+      throw UserError(fmt::format("a drop or an approval has preceded the pruning of snapshot {}", *version));
     if (format_ < 3 ? CouldBeFormat2Pruning(*version) : record.is_pruning) {
       order.PruneSnapshot(*version);
     } else {
       order.RetractSnapshot(*version);
+      for (const uint64_t other : live_versions_.at(part)) retention_indexes_[other] = entry.position.index;
     }
     snapshot.is_dropped = true;
     live_versions_.at(part).erase(*version);
@@ -217,6 +225,11 @@ void LogState::ApplyRecord(const LogEntry& entry, const DropRecord& record) {
 
 void LogState::ApplyRecord(const LogEntry& entry, const ApprovalRecord& record) {
   approvals_.ApplyRecord(entry, record, format_);
+  for (const ApprovedQuery& query : record.queries) {
+    for (const auto& [table, parts] : query.required_versions) {
+      for (const auto& [owner, version] : parts) retention_indexes_[version] = entry.position.index;
+    }
+  }
 }
 
 void LogState::ApplyRecord(const LogEntry& entry, const RevocationRecord& record) {

@@ -221,6 +221,8 @@ class LogState {
   std::map<PartKey, std::set<uint64_t>> live_versions_;
   std::map<PartKey, DeliveryOrder> delivery_orders_;
   std::set<std::string> later_format_policy_hashes_;  // that entries after format 1 have used
+  // By version: the index of the last entry that may have given a retention rule a reason to keep it.
+  std::map<uint64_t, uint64_t> retention_indexes_;
   Approvals approvals_;
   PolicyChanges policy_changes_;
   std::set<std::string> purged_keys_;

@@ -37,7 +37,7 @@ nlohmann::json QueryLog::HandleRequest(const std::string& sender, const MessageT
                                        const nlohmann::json& request) {
   if (type.name == kProposeStatement.name) return GetSequencer().CommitStatement(request);
   if (type.name == kFollowLog.name) return GetSequencer().ReadCommitted(request);
-  if (type.name == kGetCommittedIndex.name) return GetSequencer().GetCommittedIndex();
+  if (type.name == kGetCommittedIndex.name) return GetSequencer().GetCommittedIndex(sender);
   if (sender != context_.parties[0]) {
     throw UserError(fmt::format("only the sequencer, {}, may send {}", context_.parties[0], type.name));
   }

@@ -46,7 +46,8 @@ class QueryLog {
   // Returns once the record is committed and applied. Throws UserError if LogState rejects it. After an
   // EnvironmentError it may still commit, once.
   void CommitRecord(const Record& record, std::chrono::milliseconds timeout);
-  // Returns once the state includes every entry that was committed before this call. Costs one round trip.
+  // Returns once the state includes every entry that was committed before this call, and those of this
+  // organization's earlier commands that the sequencer has received. Costs one round trip.
   void CatchUp(std::chrono::milliseconds timeout);
 
   // Of the last applied entry.

@@ -12,17 +12,19 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PublicSegments, segment_list, statistics)
 // With defaults, because older records lack the later fields.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SnapshotRecord, snapshot_id, policy_hash, table, manifest,
                                                 public_rows, base_index, column_names, key_names,
-                                                public_segments, business_date)
+                                                public_segments, business_date, kept_version)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DeliveryRecord, snapshots)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CompactionRecord, snapshot_id, list_id)
 inline void to_json(nlohmann::json& json, const DropRecord& record) {
   json = {{"snapshot_id", record.snapshot_id},
           {"is_abandonment", record.is_abandonment},
-          {"is_pruning", record.is_pruning}};
+          {"is_pruning", record.is_pruning},
+          {"base_index", record.base_index}};
 }
-// Only `is_pruning` is optional.
+// Only `is_pruning` and `base_index` are optional.
 inline void from_json(const nlohmann::json& json, DropRecord& record) {
-  record = {json.at("snapshot_id"), json.at("is_abandonment"), json.value("is_pruning", false)};
+  record = {json.at("snapshot_id"), json.at("is_abandonment"), json.value("is_pruning", false),
+            json.value("base_index", uint64_t{0})};
 }
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommandOrder, base_index, start_nanoseconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QueryParameter, type, values, is_range)

@@ -48,6 +48,7 @@ struct SnapshotRecord {
   std::vector<std::vector<std::string>> key_names;
   std::optional<PublicSegments> public_segments;  // of a large public table
   std::string business_date;                      // YYYY-MM-DD, or empty
+  uint64_t kept_version = 0;                      // of the snapshot whose rows it keeps; 0 if there is none
 
   bool IsPublic() const { return public_rows || public_segments; }
 };
@@ -68,6 +69,8 @@ struct DropRecord {
   std::string snapshot_id;
   bool is_abandonment = false;  // has no effect if the snapshot has been added
   bool is_pruning = false;      // by a retention rule: the snapshot still supersedes earlier ones
+  uint64_t base_index =
+      0;  // if not 0, a later drop of its table part or approval that pins it rejects a pruning
 };
 
 enum class PinnedInputs { kNone, kOfRecipient, kAll };

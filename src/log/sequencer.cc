@@ -24,6 +24,15 @@ auto MapParties(const Function& function) {
 
 int64_t GetUnixTime() { return std::chrono::system_clock::to_time_t(std::chrono::system_clock::now()); }
 
+// Whether a user's command, and not a coordinator's own work, made `record`.
+bool IsCommandRecord(const Record& record) {
+  if (const auto* drop = std::get_if<DropRecord>(&record)) return !drop->is_abandonment;
+  if (const auto* termination = std::get_if<TerminationRecord>(&record)) return !termination->failure;
+  return std::holds_alternative<DeliveryRecord>(record) || std::holds_alternative<ApprovalRecord>(record) ||
+         std::holds_alternative<RevocationRecord>(record) || std::holds_alternative<BatchRecord>(record) ||
+         std::holds_alternative<PolicyRecord>(record) || std::holds_alternative<PurgeRecord>(record);
+}
+
 }  // namespace
 
 Sequencer::Sequencer(const LogContext& context, const LogReplica& replica)
@@ -42,11 +51,14 @@ void Sequencer::Stop() {
 
 uint64_t Sequencer::CommitStatement(Statement statement) {
   VerifyStatement(statement, context_.GetCurrentTrust());
-  ParseRecord(statement.text);  // an unreadable entry would stop every organization
+  // An unreadable entry would stop every organization.
+  const bool is_command = IsCommandRecord(ParseRecord(statement.text));
   std::future<uint64_t> committed_index;
   {
     const std::scoped_lock lock(mutex_);
     if (!stall_reason_.empty()) throw EnvironmentError("waiting for " + stall_reason_);
+    ++proposal_count_;
+    if (is_command) last_command_numbers_[statement.author] = proposal_count_;
     committed_index = proposals_.emplace_back(std::move(statement)).committed_index.get_future();
   }
   changed_.notify_all();
@@ -57,9 +69,13 @@ uint64_t Sequencer::CommitStatement(Statement statement) {
   }
 }
 
-uint64_t Sequencer::GetCommittedIndex() {
-  const std::scoped_lock lock(mutex_);
+uint64_t Sequencer::GetCommittedIndex(const std::string& organization) {
+  std::unique_lock lock(mutex_);
   if (!certificate_) throw EnvironmentError("waiting for " + stall_reason_);
+  const uint64_t command_number = last_command_numbers_[organization];
+  if (!changed_.wait_for(lock, stop_source_.get_token(), context_.timeouts.poll_interval,
+                         [&] { return resolved_count_ >= command_number; }))
+    throw EnvironmentError("waiting for the commit of an earlier command of " + organization);
   return certificate_->position.index;
 }
 
@@ -199,6 +215,7 @@ void Sequencer::PublishCertificate(CommitCertificate certificate) {
   {
     const std::scoped_lock lock(mutex_);
     certificate_ = std::move(certificate);
+    resolved_count_ = proposal_count_ - proposals_.size();
     if (!stop_source_.stop_requested()) stall_reason_.clear();
   }
   changed_.notify_all();

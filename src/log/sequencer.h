@@ -30,7 +30,9 @@ class Sequencer {
   // during one round trip commit together in the next. After an EnvironmentError it may still commit.
   uint64_t CommitStatement(Statement statement);
   // These three throw EnvironmentError until the first reconciliation is complete.
-  uint64_t GetCommittedIndex();
+  // This one first waits for the statements of `organization`'s user commands that may yet commit, so that a
+  // later command sees their effect. It throws if that takes long.
+  uint64_t GetCommittedIndex(const std::string& organization);
   FollowResponse ReadCommitted(const FollowRequest& request, uint64_t last_index = UINT64_MAX);
   // For a former member: the entries up to the committed `last_index`, under a certificate of their own.
   FollowResponse ReadPrefix(const FollowRequest& request, uint64_t last_index);
@@ -64,6 +66,10 @@ class Sequencer {
   std::mutex mutex_;
   std::condition_variable_any changed_;
   std::deque<Proposal> proposals_;
+  // Proposals are numbered from 1. Those up to `resolved_count_` have committed, or never will.
+  uint64_t proposal_count_ = 0;
+  uint64_t resolved_count_ = 0;
+  std::map<std::string, uint64_t> last_command_numbers_;  // by author
   std::optional<CommitCertificate> certificate_;
   std::string stall_reason_ = "the log's first reconciliation";
   std::array<std::optional<std::chrono::steady_clock::time_point>, 3> call_start_times_;

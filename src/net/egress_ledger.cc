@@ -46,8 +46,10 @@ std::string FormatLine(const nlohmann::ordered_json& line) {
 }
 
 // One line per flush, so a crash tears at most one line, which is then not valid JSON.
-std::string EncodeLine(const EgressTotals& totals) {
+std::string EncodeLine(const EgressTotals& totals, const nlohmann::ordered_json& fields) {
   nlohmann::ordered_json line = {{"version", kFormatVersion}, {"unix_time", std::time(nullptr)}};
+  line.update(fields);
+  line["records"] = nlohmann::json::array();
   for (const auto& [key, counts] : totals) {
     line["records"].push_back({{"batch", key.batch_id},
                                {"class", GetEgressClassName(key.egress_class)},
@@ -67,6 +69,17 @@ void AddRecord(EgressTotals& totals, const nlohmann::json& record) {
                       .label = record.at("label"),
                       .recipient = record.at("recipient")};
   AddCounts(totals[key], {.message_count = record.at("messages"), .byte_count = record.at("bytes")});
+}
+
+void SetBatchSeed(LedgerContent& content, const std::string& batch_id, uint64_t seed) {
+  if (std::exchange(content.batch_seeds.emplace(batch_id, seed).first->second, seed) == seed) return;
+  EgressTotals totals;
+  for (const auto& [key, counts] : content.totals) {
+    EgressKey new_key = key;
+    if (key.batch_id == batch_id) new_key.batch_id = FormatLostBatchId(batch_id);
+    AddCounts(totals[new_key], counts);
+  }
+  content.totals = std::move(totals);
 }
 
 // Whether `text`, which is not valid JSON, can be the start of a line.
@@ -91,7 +104,10 @@ void AddLine(LedgerContent& content, std::string_view text, bool is_first) {
   if (is_first && line.contains("version") && line.at("version") != kFormatVersion)
     throw EnvironmentError("the egress ledger has the unknown version " + line.at("version").dump());
   EgressTotals totals;
+  BatchSeeds seeds;
   try {
+    seeds = line.value("batch_seeds", BatchSeeds());
+    if (line.contains("mark")) content.marks.insert(line.at("mark").get<std::string>());
     for (const auto& record : line.at("records")) AddRecord(totals, record);
     if (line.contains("started_batch"))
       content.started_batches.insert(line.at("started_batch").get<uint64_t>());
@@ -101,6 +117,7 @@ void AddLine(LedgerContent& content, std::string_view text, bool is_first) {
     ++content.corrupt_line_count;
   }
   AddTotals(content.totals, totals);
+  for (const auto& [batch_id, seed] : seeds) SetBatchSeed(content, batch_id, seed);
   if (totals.empty() || totals.rbegin()->first.batch_id.empty()) return;
   content.last_batch_line = checksum;
   content.batch_lines.insert(checksum);
@@ -167,14 +184,33 @@ void EgressLedger::RecordMessage(const EgressKey& key, uint64_t byte_count) {
 void EgressLedger::Flush() {
   if (path_.empty()) return;
   const std::lock_guard file_lock(file_mutex_);
+  AppendPendingCounts(nlohmann::ordered_json::object());
+}
+
+void EgressLedger::RecordBatchSeed(const std::string& batch_id, uint64_t seed) {
+  const BatchSeeds seeds = {{batch_id, seed}};
+  if (path_.empty() || GetBatchSeeds(batch_id) == seeds) return;
+  const std::lock_guard file_lock(file_mutex_);
+  AppendPendingCounts({{"batch_seeds", seeds}});
+}
+
+std::string EgressLedger::RecordMark() {
+  constexpr size_t kMarkBytes = 8;
+  std::string mark = EncodeHex(GenerateRandomBytes(kMarkBytes));
+  const std::lock_guard file_lock(file_mutex_);
+  AppendPendingCounts({{"mark", mark}});
+  return mark;
+}
+
+void EgressLedger::AppendPendingCounts(const nlohmann::ordered_json& fields) {
   EgressTotals totals;
   {
     const std::lock_guard lock(pending_mutex_);
     totals.swap(pending_);
   }
-  if (totals.empty()) return;
+  if (totals.empty() && fields.empty()) return;
   try {
-    AppendLine(EncodeLine(totals));
+    AppendLine(EncodeLine(totals, fields));
   } catch (...) {
     // After a failed sync the line may exist nevertheless: counting twice is safer than not at all.
     const std::lock_guard lock(pending_mutex_);
@@ -207,6 +243,17 @@ const LedgerContent& EgressLedger::LoadContent() {
 bool EgressLedger::HasBatchStart(uint64_t log_index) {
   const std::lock_guard file_lock(file_mutex_);
   return LoadContent().started_batches.contains(log_index);
+}
+
+bool EgressLedger::HasMark(const std::string& mark) {
+  const std::lock_guard file_lock(file_mutex_);
+  return LoadContent().marks.contains(mark);
+}
+
+BatchSeeds EgressLedger::GetBatchSeeds(const std::optional<std::string>& batch_id) {
+  const std::lock_guard file_lock(file_mutex_);
+  const BatchSeeds& seeds = LoadContent().batch_seeds;
+  return batch_id ? BatchSeeds(seeds.lower_bound(*batch_id), seeds.upper_bound(*batch_id)) : seeds;
 }
 
 LedgerState EgressLedger::GetState(const std::string& known_line) {

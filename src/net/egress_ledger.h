@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <map>
 #include <mutex>
+#include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <set>
 #include <string>
@@ -37,9 +38,16 @@ struct EgressCounts {
 
 using EgressTotals = std::map<EgressKey, EgressCounts>;
 
+// By batch ID. A seed tells a batch from one with the same ID that the log has lost.
+using BatchSeeds = std::map<std::string, uint64_t>;
+// The ID under which a lost batch's totals are reported once another batch has taken `batch_id`.
+inline std::string FormatLostBatchId(const std::string& batch_id) { return batch_id + " (lost)"; }
+
 // What a ledger's file holds.
 struct LedgerContent {
   EgressTotals totals;
+  BatchSeeds batch_seeds;
+  std::set<std::string> marks;
   std::set<uint64_t> started_batches;  // log indexes
   std::set<std::string> batch_lines;   // the checksums of the lines that count a batch's messages
   std::string last_batch_line;         // of those
@@ -68,12 +76,20 @@ class EgressLedger {
   void RecordPermissions(const std::vector<EgressKey>& keys);
   // Durably notes that this node takes part in the batch of that log index.
   void RecordBatchStart(uint64_t log_index);
+  // Durably notes the batch's seed. If the ID had another one, its totals so far move to FormatLostBatchId.
+  void RecordBatchSeed(const std::string& batch_id, uint64_t seed);
+  // Makes every recorded message durable, with a random mark, which it returns. No earlier backup has the
+  // mark.
+  std::string RecordMark();
   void RecordMessage(const EgressKey& key, uint64_t byte_count);
   // Makes every recorded message durable. After an EnvironmentError the counts stay pending.
   void Flush();
   // Everything recorded in this file, by earlier processes too. Only the first call reads the file.
   EgressTotals GetTotals();
   bool HasBatchStart(uint64_t log_index);
+  bool HasMark(const std::string& mark);
+  // All, or only that of `batch_id`.
+  BatchSeeds GetBatchSeeds(const std::optional<std::string>& batch_id);
   // `known_line` is empty, or the last_batch_line of an earlier state.
   LedgerState GetState(const std::string& known_line);
   // Tells this ledger's file from any that replaces it: the SHA-256 of its first line.
@@ -83,7 +99,8 @@ class EgressLedger {
 
  private:
   void FlushPeriodically(const std::stop_token& stop_token);
-  // Both require file_mutex_.
+  // These three require file_mutex_. The line of the pending counts also has the members of `fields`.
+  void AppendPendingCounts(const nlohmann::ordered_json& fields);
   void AppendLine(const std::string& line);
   const LedgerContent& LoadContent();
 

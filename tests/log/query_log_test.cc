@@ -65,6 +65,23 @@ TEST(QueryLogTest, CommitsNothingWhileAPartyIsDownAndNamesIt) {
   EXPECT_EQ(cluster.ListSnapshotIds(2).back(), "after");
 }
 
+TEST(QueryLogTest, CatchingUpWaitsForOwnCommandsThatMayYetCommit) {
+  LogCluster cluster;
+  cluster.AddSnapshot(3, "first");
+  std::atomic<bool> is_in_flight = false;
+  cluster.SetFilter([&](const LogMessage& message) {
+    if (IsAppendOfEntries(message)) is_in_flight = true;
+    return is_in_flight && message.receiver == 2 ? Delivery::kDropRequest : Delivery::kNormal;
+  });
+  cluster.UseLog(3, [&](QueryLog& log) {
+    while (!is_in_flight) EXPECT_THROW(log.CommitRecord(DropRecord{"first"}, 100ms), EnvironmentError);
+    EXPECT_THROW(log.CatchUp(100ms), EnvironmentError);
+  });
+  EXPECT_THAT(cluster.ListSnapshotIds(1), ElementsAre("first"));
+  cluster.SetFilter({});
+  cluster.UseLog(3, [](QueryLog& log) { log.CatchUp(kLogTestTimeout); });
+}
+
 TEST(QueryLogTest, AWipedSequencerIsNotReadyUntilBothOtherPartiesAnswer) {
   LogCluster cluster;
   cluster.AddSnapshot(0, "kept");

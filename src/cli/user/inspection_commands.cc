@@ -80,8 +80,16 @@ void FilterReport(Client& client, const InspectionOptions& options, AuditReport&
     batch_ids.insert(status.batch_id);
     first_log_index = status.log_index;
   } else {
+    // A batch that the log has lost may have followed that entry.
+    for (const EgressRow& row : report.egress) {
+      if (!row.batch_id.empty()) batch_ids.insert(row.batch_id);
+    }
     for (const BatchStatus& status : client.ListBatches()) {
-      if (status.log_index >= first_log_index) batch_ids.insert(status.batch_id);
+      if (status.log_index >= first_log_index) {
+        batch_ids.insert(status.batch_id);
+      } else {
+        batch_ids.erase(status.batch_id);
+      }
     }
   }
   const auto is_excluded = [&](const std::string& batch_id, const std::vector<std::string>& queries) {
@@ -112,7 +120,7 @@ void RunAudit(const InspectionOptions& options) {
     std::cerr << fmt::format(
         "error: {}{} {}, so its ledger is missing; `--since {}` does not need it\n",
         ledger.is_lost ? "" : "worker ", ledger.node,
-        ledger.is_lost ? "has lost its disk, or has an old or corrupt one" : "is unreachable",
+        ledger.is_lost ? "has lost its disk, has an old or corrupt one, or is retired" : "is unreachable",
         ledger.last_log_index + 1);
   }
   if (report.missing_ledgers.empty()) return;

@@ -24,6 +24,8 @@ DetachedCoroutine LoadJob(WorkerServices& services, const JobEnvironment& enviro
                                                    environment.options, content->checkpoint_directory,
                                                    environment.cache_directory);
   run->CheckNotStopped();
+  services.transport.GetEgressLedger().RecordBatchSeed(batch->spec.batch_id,
+                                                       batch->spec.options.fingerprint_seed);
   services.transport.GetEgressGate().AllowBatch(batch->spec.batch_id,
                                                 ListEgressRules(batch->graph, services.organization));
   content->batch = batch;

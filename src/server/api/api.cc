@@ -21,6 +21,8 @@ std::string FormatQueryState(QueryState state) {
       return "failed";
     case QueryState::kCancelled:
       return "cancelled";
+    case QueryState::kPurged:
+      return "purged";
   }
   FailCheck("unknown QueryState");
 }

@@ -5,6 +5,8 @@
 namespace tercet {
 
 const Method<std::string, LedgerState> kGetLedgerState{MakeWorkerMessageType("worker.get_ledger_state")};
+const Method<std::optional<std::string>, BatchSeeds> kGetBatchSeeds{
+    MakeWorkerMessageType("worker.get_batch_seeds")};
 
 bool IsDiskAlmostFull(const std::filesystem::path& directory) {
   return std::filesystem::space(directory).available < kMinFreeDiskBytes;
@@ -22,6 +24,9 @@ void ServeNodeDescription(Transport& transport, const Federation& federation,
       });
   ServeMethod(transport, kGetLedgerState, [&transport](const std::string& known_line) {
     return transport.GetEgressLedger().GetState(known_line);
+  });
+  ServeMethod(transport, kGetBatchSeeds, [&transport](const std::optional<std::string>& batch_id) {
+    return transport.GetEgressLedger().GetBatchSeeds(batch_id);
   });
 }
 

@@ -16,8 +16,10 @@ bool IsDiskAlmostFull(const std::filesystem::path& directory);
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerState, id, last_batch_line, has_known_line, corrupt_line_count)
 // EgressLedger::GetState, from a coordinator to its worker.
 extern const Method<std::string, LedgerState> kGetLedgerState;
+// Likewise EgressLedger::GetBatchSeeds.
+extern const Method<std::optional<std::string>, BatchSeeds> kGetBatchSeeds;
 
-// Registers the handlers of kDescribeNode and kGetLedgerState.
+// Registers the handlers of kDescribeNode, kGetLedgerState and kGetBatchSeeds.
 void ServeNodeDescription(Transport& transport, const Federation& federation,
                           const std::filesystem::path& state_directory);
 // The rows of the node's ledger: all, or those of one batch.

@@ -106,7 +106,7 @@ void Answers::StoreOutcome(const LoggedBatch& batch, size_t query) {
       const std::optional<PackedAnswer> answer = LoadAnswer(batch, query, is_unreadable);
       if (!answer) return;
       error = answer->error;
-      if (error) StoreFailure(MakeKey(batch, query), *error);
+      StoreFailure(MakeKey(batch, query), error.value_or(""));
     } catch (const UserError& loss) {
       error = loss.what();
     }
@@ -217,6 +217,12 @@ std::optional<PackedAnswer> Answers::OpenOutput(const LoggedBatch& batch, size_t
 void Answers::FillStatus(const LoggedBatch& batch, size_t query, QueryStatus& status) const {
   if (batch.is_purged) {
     status.error = failures_.ReadRestorableValue(MakeKey(batch, query));
+    if (!status.error) {
+      status.state = QueryState::kPurged;
+      status.error = "this coordinator no longer knows whether the purged output held rows or an error";
+      return;
+    }
+    if (status.error->empty()) status.error.reset();
   } else if (const std::scoped_lock lock(mutex_); IsOpened(batch, query)) {
     status.error = errors_.at({batch.log_index, query});
   } else {
@@ -237,6 +243,32 @@ void Answers::WaitForAnswers(const LoggedBatch& batch, std::chrono::steady_clock
   answer_stored_.wait_until(lock, context_.stop_token, deadline, [&] {
     return std::ranges::all_of(queries, [&](size_t query) { return IsOpened(batch, query); });
   });
+}
+
+std::optional<Diagnosis> Answers::DiagnoseAnswers() {
+  const std::vector<LoggedBatch> batches = context_.ListBatches(
+      [&](const LoggedBatch& batch) { return batch.record->recipient == context_.organization; });
+  std::vector<CommittedOutput> outputs = ListCommittedOutputs(batches);
+  std::erase_if(outputs, [&](const CommittedOutput& output) {
+    QueryStatus status;
+    FillStatus(*output.batch, output.query, status);
+    return status.state != QueryState::kReleased;
+  });
+  if (outputs.empty()) return std::nullopt;
+  for (const auto& [batch, query] : outputs) {
+    try {
+      if (store_.ReadRestorableValue(MakeKey(*batch, query))) continue;
+      bool is_unreadable = false;
+      LoadAnswer(*batch, query, is_unreadable);
+      store_.ReadValue(MakeKey(*batch, query));  // throws if the file could not be replaced
+    } catch (const std::runtime_error& error) {
+      if (context_.GetBatch(batch->record->batch_id).is_purged) continue;
+      return Diagnosis{"answers", false,
+                       fmt::format("{} of batch {}: {}", batch->record->queries[query].name,
+                                   context_.GetBatchName(*batch), error.what())};
+    }
+  }
+  return Diagnosis{"answers", true, fmt::format("verified {} answers", outputs.size())};
 }
 
 PackedRows Answers::FetchAnswer(const FetchRequest& request) {

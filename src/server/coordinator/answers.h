@@ -43,6 +43,9 @@ class Answers {
   // Waits until the committed outputs of `batch` are stored, or until `deadline`.
   void WaitForAnswers(const LoggedBatch& batch, std::chrono::steady_clock::time_point deadline) const;
 
+  // Verifies the stored answers, and opens the damaged ones again. std::nullopt if there are none.
+  std::optional<Diagnosis> DiagnoseAnswers();
+
   // Throws UserError unless the query is released and this organization is its recipient.
   PackedRows FetchAnswer(const FetchRequest& request);
 
@@ -58,7 +61,7 @@ class Answers {
   const CoordinatorContext& context_;
   BatchWorklist unopened_batches_;  // for OpenCommittedOutputs only
   PurgeableStore store_;
-  ChecksummedStore failures_;  // Answer::error, which a purge must not turn into a release
+  ChecksummedStore failures_;  // Answer::error or an empty value; a purge must not turn one into the other
   mutable std::mutex mutex_;
   mutable std::condition_variable_any answer_stored_;
   // Answer::error of each opened output, by the batch's log index and the query.

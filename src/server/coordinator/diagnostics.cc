@@ -105,6 +105,19 @@ std::string VerifySnapshots(const CoordinatorContext& context, SnapshotReplicas&
   }));
 }
 
+// `seeds` are those of the ledger that has `rows`.
+void RenameLostBatches(const CoordinatorContext& context, const BatchSeeds& seeds,
+                       std::vector<EgressRow>& rows) {
+  context.log.ReadState([&](const LogState& state) {
+    for (EgressRow& row : rows) {
+      const auto batch = state.GetBatches().find(row.batch_id);
+      if (batch != state.GetBatches().end() && seeds.contains(row.batch_id) &&
+          seeds.at(row.batch_id) != batch->second.record->fingerprint_seed)
+        row.batch_id = FormatLostBatchId(row.batch_id);
+    }
+  });
+}
+
 }  // namespace
 
 std::optional<std::string> FindNodeProblem(const NodeDescription& node, const std::string& policy_hash,
@@ -123,13 +136,17 @@ std::optional<std::string> FindNodeProblem(const NodeDescription& node, const st
 AuditReport CollectEgress(const CoordinatorContext& context, EgressAttribution& attribution,
                           const std::optional<std::string>& batch_id, std::chrono::milliseconds timeout) {
   AuditReport report{.egress = ReadEgressRows(context.transport, batch_id)};
+  RenameLostBatches(context, context.transport.GetEgressLedger().GetBatchSeeds(batch_id), report.egress);
   const std::vector<WorkerStatus> workers = context.runtime.ListWorkers();
   std::vector<std::optional<std::vector<EgressRow>>> ledgers(workers.size());
   RunInParallel(workers.size(), [&](size_t index) {
     const WorkerStatus& worker = workers[index];
     try {
-      if (worker.is_live)
-        ledgers[index] = context.CallWorker({worker.name, worker.address}, kReadLedger, {batch_id}, timeout);
+      if (!worker.is_live) return;
+      const WorkerAddress address{worker.name, worker.address};
+      const BatchSeeds seeds = context.CallWorker(address, kGetBatchSeeds, batch_id, timeout);
+      ledgers[index] = context.CallWorker(address, kReadLedger, {batch_id}, timeout);
+      RenameLostBatches(context, seeds, *ledgers[index]);
     } catch (const EnvironmentError& error) {
       spdlog::debug("event=ledger_not_read cause={:?}", error.what());
     }
@@ -141,6 +158,7 @@ AuditReport CollectEgress(const CoordinatorContext& context, EgressAttribution& 
       report.unreachable_nodes.push_back(workers[index].name);
     }
   }
+  std::erase_if(report.egress, [&](const EgressRow& row) { return batch_id && row.batch_id != *batch_id; });
   attribution.AttributeRows(report.egress);
   return report;
 }
@@ -154,7 +172,7 @@ AuditReport AuditOrganization(const CoordinatorContext& context, EgressAttributi
     throw UserError(fmt::format("the stored log fails verification: {}", error.what()));
   }
   AuditReport report = CollectEgress(context, attribution, std::nullopt, kCallTimeout);
-  ledgers.UpdateLedgers(/*asks_all=*/true);
+  ledgers.CheckLedgers();
   report.missing_ledgers = ledgers.ListMissingLedgers(std::exchange(report.unreachable_nodes, {}));
   for (const MissingLedger& ledger : report.missing_ledgers) {
     if (!ledger.is_lost) report.unreachable_nodes.push_back(ledger.node);

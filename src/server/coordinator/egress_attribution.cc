@@ -50,10 +50,22 @@ std::set<std::string> ListIndexColumns(const Federation& federation, const Batch
   return columns;
 }
 
+// Of the batch's planned queries; empty if the log lacks it.
+std::vector<std::string> ListQueryNames(const CoordinatorContext& context, const std::string& batch_id) {
+  std::vector<std::string> names;
+  if (const std::optional<LoggedBatch> batch = context.FindBatch(batch_id)) {
+    for (const size_t query : ListPlannedQueries(*batch->record))
+      names.push_back(batch->record->queries[query].name);
+  }
+  return names;
+}
+
 }  // namespace
 
-EgressAttribution::EgressAttribution(const CoordinatorContext& context)
-    : context_(context), store_(context.state_directory / "egress_labels", context.file_system) {}
+EgressAttribution::EgressAttribution(const CoordinatorContext& context, LedgerMarks& marks)
+    : context_(context),
+      marks_(marks),
+      store_(context.state_directory / "egress_labels", context.file_system) {}
 
 EgressAttribution::Purposes EgressAttribution::DescribeLabels(const BatchPlan& plan) const {
   Purposes purposes;
@@ -77,6 +89,12 @@ EgressAttribution::Purposes EgressAttribution::DescribeLabels(const BatchPlan& p
 
 void EgressAttribution::RecordPlan(const LoggedBatch& batch, const BatchPlan& plan) {
   context_.transport.GetEgressLedger().RecordBatchStart(batch.log_index);
+  context_.transport.GetEgressLedger().RecordBatchSeed(batch.record->batch_id,
+                                                       batch.record->fingerprint_seed);
+  if (context_.FindParty(context_.organization) ||
+      std::ranges::count(plan.layouts, context_.organization, &RowLayout::owner) > 0 ||
+      std::ranges::count(plan.hybrid_indexes, context_.organization, &HybridIndex::organization) > 0)
+    marks_.TrackBatch(batch.record->batch_id);
   StoreLabels(batch, plan);
 }
 
@@ -109,13 +127,15 @@ void EgressAttribution::AttributeRows(std::vector<EgressRow>& rows) {
     } else {
       if (!purposes_by_batch.contains(row.batch_id))
         purposes_by_batch[row.batch_id] = LoadPurposes(row.batch_id);
-      // Without the batch's plan, the class still determines the kind of rule.
+      // Without the batch's plan, the class still determines the kind of rule, and any query may have needed
+      // the row.
       const bool has_shares = row.egress_class == GetEgressClassName(EgressClass::kShares);
       const Purposes& purposes = purposes_by_batch[row.batch_id];
       const Purpose purpose =
           purposes.contains(row.label)
               ? purposes.at(row.label)
-              : Purpose{.rule = has_shares ? "computing party" : "visible_to of the batch's policy"};
+              : Purpose{ListQueryNames(context_, row.batch_id),
+                        has_shares ? "computing party" : "visible_to of the batch's policy"};
       row.queries = purpose.queries;
       row.rule = purpose.rule;
     }

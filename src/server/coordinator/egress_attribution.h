@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "server/coordinator/context.h"
+#include "server/coordinator/ledger_marks.h"
 #include "server/storage/checksummed_store.h"
 
 namespace tercet {
@@ -13,7 +14,7 @@ namespace tercet {
 // Thread-safe.
 class EgressAttribution {
  public:
-  explicit EgressAttribution(const CoordinatorContext& context);
+  EgressAttribution(const CoordinatorContext& context, LedgerMarks& marks);
 
   // Keeps what the plan's labels stand for, so that an audit needs no compilation. Throws
   // EnvironmentError unless the ledger has noted the batch's start.
@@ -35,6 +36,7 @@ class EgressAttribution {
   Purposes LoadPurposes(const std::string& batch_id);
 
   const CoordinatorContext& context_;
+  LedgerMarks& marks_;
   ChecksummedStore store_;
 };
 

@@ -54,8 +54,12 @@ uint64_t FindForgottenBatch(const CoordinatorContext& context, uint64_t known_in
 
 }  // namespace
 
-LedgerRegistry::LedgerRegistry(const CoordinatorContext& context)
-    : context_(context), store_(context.state_directory / "ledger_registry") {
+LedgerRegistry::LedgerRegistry(const CoordinatorContext& context, LedgerMarks& marks,
+                               const StorageWorkers& workers)
+    : context_(context),
+      marks_(marks),
+      workers_(workers),
+      store_(context.state_directory / "ledger_registry") {
   try {
     if (context_.transport.GetEgressLedger().IsNew()) store_.WriteValue(kNewLedgerKey, "");
   } catch (const EnvironmentError& error) {
@@ -65,11 +69,15 @@ LedgerRegistry::LedgerRegistry(const CoordinatorContext& context)
 
 LedgerRegistry::Content LedgerRegistry::LoadContent(uint64_t last_batch_index) const {
   Content content;
-  if (const auto text = store_.ReadValue(kKey)) content = nlohmann::json::parse(*text);
+  const std::optional<std::string> text = store_.ReadRestorableValue(kKey);
+  if (text) content = nlohmann::json::parse(*text);
+  // It may have listed losses, and workers that are down.
+  const bool is_registry_corrupt = !text && std::ranges::count(store_.ListKeys(), kKey) > 0;
   EgressLedger& ledger = context_.transport.GetEgressLedger();
   const std::string& name = context_.transport.GetIdentity().GetPeer().name;
   const uint64_t corrupt_line_count = ledger.GetState("").corrupt_line_count;
   if (std::exchange(content.corrupt_line_count, corrupt_line_count) < corrupt_line_count ||
+      (is_registry_corrupt && last_batch_index > 0) ||
       ((ledger.IsNew() || store_.ReadRestorableValue(kNewLedgerKey)) && HasSentData(context_)))
     content.losses[name] = last_batch_index;
   if (const uint64_t index =
@@ -90,6 +98,10 @@ void LedgerRegistry::UpdateLedgers(bool asks_all) {
     asks_all = true;
   }
   Content content = content_ ? *content_ : LoadContent(last_batch_index);
+  if (const uint64_t lost_index = marks_.FindLostIndex()) {
+    uint64_t& index = content.losses[context_.transport.GetIdentity().GetPeer().name];
+    index = std::max(index, lost_index);
+  }
   const std::vector<WorkerAddress> workers = context_.ListLiveWorkers();
   std::vector<LedgerState> states(workers.size());
   RunInParallel(workers.size(), [&](size_t index) {
@@ -128,6 +140,11 @@ void LedgerRegistry::UpdateLedgers(bool asks_all) {
   }
 }
 
+void LedgerRegistry::CheckLedgers() {
+  marks_.FetchMarks();
+  UpdateLedgers(/*asks_all=*/true);
+}
+
 std::vector<MissingLedger> LedgerRegistry::ListMissingLedgers(
     const std::vector<std::string>& unreachable_workers) const {
   const std::scoped_lock lock(mutex_);
@@ -138,7 +155,8 @@ std::vector<MissingLedger> LedgerRegistry::ListMissingLedgers(
   for (const std::string& name : unreachable_workers) unreachable.emplace(name, context_.log.GetIndex());
   std::vector<MissingLedger> missing;
   missing.reserve(unreachable.size() + content.losses.size());
-  for (const auto& [name, index] : unreachable) missing.push_back({name, /*is_lost=*/false, index});
+  for (const auto& [name, index] : unreachable)
+    missing.push_back({name, /*is_lost=*/workers_.IsRetired(name), index});
   for (const auto& [name, index] : content.losses) missing.push_back({name, /*is_lost=*/true, index});
   return missing;
 }
@@ -150,6 +168,9 @@ std::vector<WorkerStatus> LedgerRegistry::ListKnownWorkers() const {
   for (const auto& [name, ledger] : content_->workers) {
     if (std::ranges::count(workers, name, &WorkerStatus::name) == 0) workers.push_back({.name = name});
   }
+  std::erase_if(workers, [&](const WorkerStatus& worker) {
+    return !worker.is_live && workers_.IsRetired(worker.name);
+  });
   return workers;
 }
 

@@ -10,6 +10,8 @@
 #include <vector>
 
 #include "server/coordinator/context.h"
+#include "server/coordinator/ledger_marks.h"
+#include "server/coordinator/storage_workers.h"
 #include "server/storage/checksummed_store.h"
 
 namespace tercet {
@@ -17,15 +19,19 @@ namespace tercet {
 // Thread-safe.
 class LedgerRegistry {
  public:
-  explicit LedgerRegistry(const CoordinatorContext& context);
+  LedgerRegistry(const CoordinatorContext& context, LedgerMarks& marks, const StorageWorkers& workers);
 
   // Registers the ledgers of the live workers. Asks known workers every 2 s, when a batch begins or
   // ends, and if `asks_all`.
   void UpdateLedgers(bool asks_all);
+  // Looks for losses now. Throws as LedgerMarks::FetchMarks does.
+  void CheckLedgers();
   // The ledgers that were lost, and those of `unreachable_workers` and of registered workers that are down.
+  // That of a retired worker counts as lost.
   std::vector<MissingLedger> ListMissingLedgers(const std::vector<std::string>& unreachable_workers) const;
 
   // RuntimeCoordinator::ListWorkers, and the registered workers that have been silent since this start.
+  // Without the retired ones.
   std::vector<WorkerStatus> ListKnownWorkers() const;
 
  private:
@@ -51,6 +57,8 @@ class LedgerRegistry {
   Content LoadContent(uint64_t last_batch_index) const;
 
   const CoordinatorContext& context_;
+  LedgerMarks& marks_;
+  const StorageWorkers& workers_;
   ChecksummedStore store_;
   std::mutex update_mutex_;  // locked before mutex_, which guards content_ and is not held during calls
   mutable std::mutex mutex_;

@@ -41,21 +41,25 @@ std::vector<EgressRule> ListOutputRules(const CoordinatorContext& context, const
   return rules;
 }
 
-Message MakeSharesMessage(const CoordinatorContext& context, const LoggedBatch& batch, size_t query,
-                          EgressClass egress_class, const SharedOutput& output) {
+Message MakeSharesMessage(const CoordinatorContext& context, LedgerMarks& marks, const LoggedBatch& batch,
+                          size_t query, EgressClass egress_class, const SharedOutput& output) {
   const std::string& name = batch.record->queries[query].name;
   Message message = EncodeBody(output);
   message.batch_id = batch.record->batch_id;
   message.label = egress_class == EgressClass::kOutputShares ? name : GetRepairLabel(name);
+  context.transport.GetEgressLedger().RecordBatchSeed(message.batch_id, batch.record->fingerprint_seed);
   context.transport.GetEgressGate().AllowBatch(message.batch_id,
                                                ListOutputRules(context, batch, egress_class));
+  marks.PublishMark();
   return message;
 }
 
 }  // namespace
 
-OutputShares::OutputShares(const CoordinatorContext& context, std::chrono::milliseconds scrub_interval)
+OutputShares::OutputShares(const CoordinatorContext& context, LedgerMarks& marks,
+                           std::chrono::milliseconds scrub_interval)
     : context_(context),
+      marks_(marks),
       scrub_interval_(scrub_interval),
       party_(context.FindParty(context.organization)),
       store_(context, "outputs"),
@@ -219,7 +223,7 @@ LoggedBatch OutputShares::WaitForCommit(const OutputRequest& request) const {
 Message OutputShares::ReleaseOutput(const std::string& requester, const OutputRequest& request) {
   const LoggedBatch batch = WaitForCommit(request);
   if (requester != batch.record->recipient) throw UserError(requester + " is not the batch's recipient");
-  return MakeSharesMessage(context_, batch, request.query, EgressClass::kOutputShares,
+  return MakeSharesMessage(context_, marks_, batch, request.query, EgressClass::kOutputShares,
                            LoadCommittedOutput(batch, request.query));
 }
 
@@ -235,7 +239,7 @@ Message OutputShares::ExtractRepairComponent(const std::string& requester,
     throw UserError(
         fmt::format("both {} and {} have lost their shares of the output", requester, context_.organization));
   output->shares = ExtractRepairMessage(DeserializeShares(output->shares.bytes), *party_, *lost_party);
-  return MakeSharesMessage(context_, batch, request.query, EgressClass::kShares, *output);
+  return MakeSharesMessage(context_, marks_, batch, request.query, EgressClass::kShares, *output);
 }
 
 }  // namespace tercet

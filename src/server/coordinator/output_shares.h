@@ -13,6 +13,7 @@
 
 #include "server/coordinator/batch_worklist.h"
 #include "server/coordinator/context.h"
+#include "server/coordinator/ledger_marks.h"
 #include "server/coordinator/purged_outputs.h"
 #include "server/coordinator/release_protocol.h"
 
@@ -22,7 +23,8 @@ namespace tercet {
 class OutputShares {
  public:
   // Registers its handlers. RepairOutputs verifies one finished batch again in each `scrub_interval`.
-  OutputShares(const CoordinatorContext& context, std::chrono::milliseconds scrub_interval);
+  OutputShares(const CoordinatorContext& context, LedgerMarks& marks,
+               std::chrono::milliseconds scrub_interval);
 
   // Durable on return. ConfirmOutputs logs it.
   void StoreOutput(const std::string& batch_id, const StoredOutput& output, const SharedOutput& shares);
@@ -53,6 +55,7 @@ class OutputShares {
   Message ExtractRepairComponent(const std::string& requester, const OutputRequest& request) const;
 
   const CoordinatorContext& context_;
+  LedgerMarks& marks_;
   const std::chrono::milliseconds scrub_interval_;
   const std::optional<int> party_;
   PurgeableStore store_;

@@ -326,6 +326,7 @@ std::optional<std::string> PolicyService::FindAdoptedId(const PolicyVote& vote) 
 PolicyChangeInfo PolicyService::VoteForChange(const PolicyVote& vote) const {
   // Before any wait, so that the request of an interrupted client cannot override a later decision.
   const uint64_t base_index = context_.log.GetIndex();
+  if (!vote.is_dry_run) ++vote_count_;
   context_.log.CatchUp(kLogTimeout);
   // The last vote restarts the coordinator, so its client may repeat it.
   if (const std::optional<std::string> id = FindAdoptedId(vote)) return {*id};
@@ -362,8 +363,12 @@ PolicyChangeInfo PolicyService::VoteForChange(const PolicyVote& vote) const {
 }
 
 void PolicyService::WithdrawVote() {
-  const PolicyRecord record{.base_index = context_.log.GetIndex()};
+  const uint64_t vote_count = vote_count_;
   context_.log.CatchUp(kLogTimeout);
+  // It follows the votes that were in flight, but none that started during the wait.
+  const PolicyRecord record{.base_index = context_.log.GetIndex()};
+  if (vote_count_ != vote_count)
+    throw UserError("another decision on the policy was made at the same time; see `tercet policy show`");
   const auto has_vote = [&] {
     return context_.log.ReadState([&](const LogState& state) {
       return state.GetPolicyChanges().GetVotes().contains(context_.organization);
@@ -371,8 +376,10 @@ void PolicyService::WithdrawVote() {
   };
   const bool is_retry = has_unconfirmed_withdrawal_.exchange(false);
   try {
-    if (!has_vote()) throw UserError(context_.organization + " has no open vote");
+    // Also without a vote, since the record rejects one that the network still delays.
+    const bool had_vote = has_vote();
     context_.log.CommitRecord(record, kLogTimeout);
+    if (!had_vote) throw UserError(context_.organization + " has no open vote");
   } catch (const UserError&) {
     // An earlier attempt has withdrawn the vote, unless an adoption has used it.
     if (!is_retry || has_vote()) throw;

@@ -60,6 +60,7 @@ class PolicyService {
   FormerRecipients former_recipients_;
   std::string judged_state_;                                         // what the last carry-over depended on
   std::optional<std::chrono::steady_clock::time_point> retry_time_;  // if it was incomplete
+  mutable std::atomic<uint64_t> vote_count_ = 0;                     // of the calls of VoteForChange
   std::atomic<bool> has_unconfirmed_withdrawal_ = false;
   mutable std::mutex mutex_;
   std::set<uint64_t> unjudged_versions_;  // guarded by mutex_

@@ -25,6 +25,10 @@ std::vector<WorkerStatus> StorageWorkers::ListKnownWorkers() const {
   return workers;
 }
 
+bool StorageWorkers::IsRetired(const std::string& name) const {
+  return roster_.MergeRoster({})[name].is_retired;
+}
+
 size_t StorageWorkers::CountRequiredReplicas() const {
   return std::clamp<size_t>(ListKnownWorkers().size(), 1, kReplicaCount);
 }

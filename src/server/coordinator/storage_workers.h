@@ -24,6 +24,7 @@ class StorageWorkers {
 
   // Sorted by name. A worker that has not reached this process has only a name.
   std::vector<WorkerStatus> ListKnownWorkers() const;
+  bool IsRetired(const std::string& name) const;
   // kReplicaCount, unless fewer workers are known.
   size_t CountRequiredReplicas() const;
   // The running workers. Throws EnvironmentError, naming the others, if they are too few for the replicas of

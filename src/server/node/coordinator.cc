@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "common/threads.h"
+#include "log/transfer_timeouts.h"
 #include "server/api/node_report.h"
 #include "server/api/request_validation.h"
 #include "server/coordinator/admission.h"
@@ -52,8 +53,8 @@ LogContext MakeLogContext(Transport& transport, const Federation& federation, co
       trust_stores.emplace_back(std::map<std::string, std::string>{{name, certificate}});
     }
   }
-  return {transport.GetIdentity(), std::move(trust_stores), federation.computing_parties, std::move(call),
-          timeouts};
+  return {transport.GetIdentity(), std::move(trust_stores), federation.computing_parties,
+          AdaptTransferTimeouts(std::move(call)), timeouts};
 }
 
 // Connects the services to the transport, the listeners and the loops.
@@ -85,10 +86,11 @@ class Coordinator : public Node {
         replicas_(context_, options.list_loss_timeout),
         size_publisher_(context_, replicas_),
         compactor_(context_, replicas_, options.compaction_delay),
-        output_shares_(context_, options.scrub_interval),
+        ledger_marks_(context_),
+        output_shares_(context_, ledger_marks_, options.scrub_interval),
         answers_(context_),
-        egress_attribution_(context_),
-        ledger_registry_(context_),
+        egress_attribution_(context_, ledger_marks_),
+        ledger_registry_(context_, ledger_marks_, replicas_.GetWorkers()),
         policy_service_(context_, answers_, policy_source),
         executor_(context_, replicas_, output_shares_, egress_attribution_),
         status_service_(context_, executor_, answers_) {
@@ -136,7 +138,7 @@ class Coordinator : public Node {
     ServeBatchAnnouncements(context_);
     ServeMethod(transport_, kGetPartyCapacity, [this](NoBody) {
       std::this_thread::sleep_until(worker_discovery_end_);
-      return ComputePartyCapacity(context_.organization, runtime_->ListWorkers());
+      return ComputePartyCapacity(context_.organization, replicas_.GetWorkers().ListKnownWorkers());
     });
     ServePublicSegments(context_, replicas_);
     ServeNodeDescription(transport_, federation_, context_.state_directory);
@@ -210,6 +212,8 @@ class Coordinator : public Node {
           context_, replicas_, output_shares_,
           policy_service_.FindSuccessor(policy_hash) ? federation_.policy_hash : policy_hash);
       std::ranges::copy(policy_service_.DiagnosePolicies(), std::back_inserter(diagnoses));
+      if (std::optional<Diagnosis> diagnosis = answers_.DiagnoseAnswers())
+        diagnoses.push_back(std::move(*diagnosis));
       std::ranges::copy(monitor_->GetDiagnoses(), std::back_inserter(diagnoses));
       return diagnoses;
     });
@@ -310,6 +314,8 @@ class Coordinator : public Node {
                      [this] { answers_.OpenCommittedOutputs(); });
     loops_.StartLoop("the registration of egress ledgers", false, kLoopInterval,
                      [this] { ledger_registry_.UpdateLedgers(/*asks_all=*/false); });
+    loops_.StartLoop("the exchange of ledger marks", false, kLoopInterval,
+                     [this] { ledger_marks_.UpdateWitnesses(); });
     loops_.StartLoop("the update of the policy", true, kLoopInterval,
                      [this] { policy_service_.FollowAdoptions(); });
     loops_.StartLoop("the removal of purged outputs", false, kLoopInterval, [this] {
@@ -351,6 +357,7 @@ class Coordinator : public Node {
   DeliveryTracker deliveries_{stop_source_.get_token()};
   SizePublisher size_publisher_;
   SnapshotCompactor compactor_;
+  LedgerMarks ledger_marks_;
   OutputShares output_shares_;
   Answers answers_;
   EgressAttribution egress_attribution_;

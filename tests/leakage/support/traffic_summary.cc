@@ -10,6 +10,7 @@
 #include "runtime/protocol.h"
 #include "runtime/records.h"
 #include "runtime/support/state_delta.h"
+#include "server/coordinator/ledger_marks.h"
 #include "server/coordinator/release_protocol.h"
 
 namespace tercet {
@@ -146,6 +147,11 @@ std::set<std::string> ListUnexplainedControlValues(const std::vector<LinkMessage
       CheckUpdate<OrganizationReport>(tapped.message.header, checker);
     } else if (type_name == kUpdateSchedule.name) {
       CheckUpdate<Schedule>(tapped.message.header, checker);
+    } else if (type_name == kExchangeLedgerMarks.type.name) {
+      // A mark is random, and its two numbers follow from the log and the batch's duration.
+      const nlohmann::json body = DecodeBody(tapped.message.payload);
+      if (body != nlohmann::json(body.get<LedgerMarkSet>()))
+        problems.insert("a ledger mark with another field");
     } else if (std::ranges::count(kLogMessageTypes, type_name, &MessageType::name) == 0 &&
                type_name != "batch.announce" && type_name != kReleaseOutput.type.name) {
       problems.insert("a control message of type " + type_name);

@@ -10,8 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 from support import Federation, check_condition, check_rows
 
 
-def check_shortage(federation: Federation, node: str) -> None:
-    """Lets `node` obtain no further memory for 5 s, while batches and HTTP requests arrive."""
+def check_shortage(federation: Federation, node: str, seconds: int = 5) -> None:
+    """Lets `node` obtain no further memory for `seconds`, while batches and HTTP requests arrive."""
     federation.start_nodes("CREATE TABLE t (k INTEGER, n INTEGER);", '[tables.t]\nowners = ["b", "c"]\n')
     for owner in "bc":
         federation.load_table(owner, "t", "SELECT range::INTEGER AS k, 1 AS n FROM range(20000)")
@@ -33,7 +33,7 @@ def check_shortage(federation: Federation, node: str) -> None:
         runs = [executor.submit(federation.run_query, query_file, "--timeout", 120) for _ in range(4)]
         for _ in range(20 if address else 0):
             executor.submit(read_metrics)
-        time.sleep(5)
+        time.sleep(seconds)
         check_condition(not federation.list_crashes(), "no node to crash", federation.list_crashes())
         resource.prlimit(process_id, resource.RLIMIT_DATA, (resource.RLIM_INFINITY,) * 2)
         for run in runs:
@@ -48,3 +48,13 @@ def case_memory_shortage_at_coordinator(federation: Federation) -> None:
 def case_memory_shortage_at_worker(federation: Federation) -> None:
     """A worker outlasts 5 s without further memory."""
     check_shortage(federation, "b/worker1")
+
+
+def case_long_memory_shortage_at_coordinator(federation: Federation) -> None:
+    """A coordinator outlasts 70 s without further memory."""
+    check_shortage(federation, "b/coordinator", seconds=70)
+
+
+def case_long_memory_shortage_at_worker(federation: Federation) -> None:
+    """A worker outlasts 70 s without further memory."""
+    check_shortage(federation, "b/worker1", seconds=70)
