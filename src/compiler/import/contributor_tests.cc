@@ -24,23 +24,32 @@ void CollectOperands(const ExpressionPtr& expression, ColumnSet& operands) {
 
 ContributorTests::ContributorTests(const PlanPtr& aggregate, PlanPtr scan, size_t column_index,
                                    const Federation& federation)
-    : federation_(federation), aggregate_(aggregate), scan_(std::move(scan)), lookups_{scan_} {
+    : federation_(federation),
+      aggregate_(aggregate),
+      scan_(std::move(scan)),
+      lookups_{scan_},
+      ancestors_{scan_} {
   for (const size_t index : ListIdentifierColumns(*FindTable(scan_), column_index))
     identifiers_.insert({scan_, index});
   for (const PlanPtr& node : ListNodes(aggregate)) TraceNode(node);
   for (const ExpressionPtr& group : std::get<Aggregate>(aggregate->op).groups)
     grouped_.merge(TraceValue(group));
   FollowEqualities();
+  FindSeries();
 }
 
 void ContributorTests::TraceNode(const PlanPtr& node) {
   const auto* scan = node->GetIf<Scan>();
-  for (size_t index = 0; index < node->columns.size(); ++index) {
-    LeafColumns& origins = origins_[node->columns[index].id];
-    if (node->inputs.empty()) origins.insert({node, scan != nullptr ? scan->column_indexes[index] : index});
-    if (node->GetIf<Union>() == nullptr) continue;
-    for (const PlanPtr& input : node->inputs) origins.merge(TraceValue(MakeColumn(input->columns[index])));
-    if (origins.empty()) origins.insert({node, index});
+  const auto scan_input = std::ranges::find_first_of(node->inputs, ancestors_);
+  const bool contains_scan = scan_input != node->inputs.end();
+  if (contains_scan) ancestors_.insert(node);
+  for (const PlanColumn& column : node->columns) origins_.try_emplace(column.id);
+  for (size_t index = 0;
+       index < node->columns.size() && (node->inputs.empty() || node->GetIf<Union>() != nullptr); ++index) {
+    // The other inputs of a union do not meet the scan's rows.
+    origins_[node->columns[index].id] =
+        contains_scan ? TraceValue(MakeColumn((*scan_input)->columns[index]))
+                      : LeafColumns{{node, scan != nullptr ? scan->column_indexes[index] : index}};
   }
   if (node == scan_) scan_copies_ = GetColumns(node);
   const auto* aggregate = node->GetIf<Aggregate>();
@@ -52,12 +61,14 @@ void ContributorTests::TraceNode(const PlanPtr& node) {
   }
   for (const auto& [call, column] : ListCalls(node)) {
     for (const ExpressionPtr& argument : call.arguments) origins_[column.id].merge(TraceValue(argument));
-    // A rank of the rows of another table is one more of its columns.
-    if (node->GetIf<Window>() == nullptr) continue;
+    // A rank or a count of the rows of another table is one more of its columns.
+    if (contains_scan || !origins_[column.id].empty()) continue;
     for (const PlanColumn& input : node->inputs[0]->columns)
       origins_[column.id].merge(TraceValue(MakeColumn(input)));
   }
   const auto* join = node->GetIf<Join>();
+  if (join != nullptr && join->type == JoinType::kLeft && !ancestors_.contains(node->inputs[1]))
+    std::ranges::copy(ListNodes(node->inputs[1]), std::inserter(optional_nodes_, optional_nodes_.end()));
   const bool keeps_matches =
       node->GetIf<Filter>() != nullptr || (join != nullptr && join->type <= JoinType::kSemi);
   for (const ExpressionPtr& expression : GetExpressions(node->op)) {
@@ -115,8 +126,10 @@ void ContributorTests::FollowEquality(const LeafColumns& from, const LeafColumns
   if (std::ranges::none_of(from, is_known)) return;
   const bool is_identifier =
       std::ranges::any_of(from, [&](const LeafColumn& column) { return identifiers_.contains(column); });
+  // A missing match restricts no other leaf.
+  const auto is_optional = [&](const LeafColumn& column) { return optional_nodes_.contains(column.leaf); };
   for (const LeafColumn& column : to) {
-    if (column.leaf == scan_) continue;
+    if (column.leaf == scan_ || (std::ranges::all_of(from, is_optional) && !is_optional(column))) continue;
     joined_.insert(column);
     if (is_identifier) {
       identifiers_.insert(column);
@@ -140,29 +153,53 @@ bool ContributorTests::ComparesLeaves(const ExpressionPtr& predicate) const {
   if (!IsEquality(predicate) && !IsCallOf(predicate, {Function::kNotEqual, Function::kIsDistinctFrom}))
     return false;
   const LeafColumns left = TraceValue(predicate->arguments[0]);
-  return std::ranges::find_first_of(left, TraceValue(predicate->arguments[1]), {}, &LeafColumn::leaf,
-                                    &LeafColumn::leaf) == left.end();
+  const LeafColumns right = TraceValue(predicate->arguments[1]);
+  // `customer = k + j` matches a range of customers for each k.
+  const auto mixes_series = [&](const LeafColumns& side) {
+    return !side.empty() && side.begin()->leaf != side.rbegin()->leaf &&
+           std::ranges::any_of(
+               side, [](const LeafColumn& column) { return ListScannedColumns(column.leaf).empty(); });
+  };
+  return !mixes_series(left) && !mixes_series(right) &&
+         std::ranges::find_first_of(left, right, {}, &LeafColumn::leaf, &LeafColumn::leaf) == left.end();
 }
 
 bool ContributorTests::CanRepeatRows(const PlanPtr& leaf) const {
-  // Each group of another occurrence of the table needs contributors of its own.
-  return !lookups_.contains(leaf) && !attributes_.contains(leaf) && FindTable(leaf) != FindTable(scan_);
+  const auto* constants = leaf->GetIf<Values>();
+  return !lookups_.contains(leaf) && !attributes_.contains(leaf) &&
+         (constants == nullptr || constants->rows.size() > 1);
+}
+
+void ContributorTests::FindSeries() {
+  const auto add_series = [&](const LeafColumns& columns) {
+    for (const LeafColumn& column : columns) {
+      if (CanRepeatRows(column.leaf)) series_.insert(column.leaf);
+    }
+  };
+  add_series(grouped_);
+  for (size_t known_count = 0; std::exchange(known_count, series_.size()) < series_.size();) {
+    for (const Test& test : tests_) {
+      const LeafColumns columns = TraceValue(test.predicate);
+      if (std::ranges::find_first_of(columns, series_, {}, &LeafColumn::leaf) != columns.end())
+        add_series(columns);
+    }
+  }
 }
 
 bool ContributorTests::ReadsSeries(const ExpressionPtr& predicate) const {
-  const bool has_label =
-      std::ranges::any_of(grouped_, [&](const LeafColumn& column) { return CanRepeatRows(column.leaf); });
-  return has_label && std::ranges::any_of(TraceValue(predicate), [&](const LeafColumn& column) {
-           const auto* constants = column.leaf->GetIf<Values>();
-           return CanRepeatRows(column.leaf) && (constants == nullptr || constants->rows.size() > 1) &&
-                  (grouped_.contains(column) || HasChosenRows(column.leaf, federation_));
-         });
+  return std::ranges::any_of(TraceValue(predicate), [&](const LeafColumn& column) {
+    // The rule of another occurrence of the table removes the groups of its single contributors.
+    if (FindTable(column.leaf) == FindTable(scan_) && identifiers_.contains({scan_, column.index}))
+      return false;
+    return series_.contains(column.leaf) &&
+           (grouped_.contains(column) || HasChosenRows(column.leaf, federation_));
+  });
 }
 
 bool ContributorTests::CanSeparateContributors(const Test& test) const {
   const ExpressionPtr& predicate = test.predicate;
   const bool compares_leaves = ComparesLeaves(predicate);
-  if (!ReadsSeries(predicate) || (compares_leaves && test.is_conjunct && IsEquality(predicate))) return false;
+  if (!ReadsSeries(predicate)) return false;
   bool reads_identifier = false;
   bool reads_scan = false;
   bool reads_attribute = false;
@@ -176,7 +213,9 @@ bool ContributorTests::CanSeparateContributors(const Test& test) const {
   }
   // The rule counts the contributors on each side of a predicate in a call.
   if (reads_identifier) return !(compares_leaves && test.is_in_last_call);
-  if (!reads_unjoined_series) return false;
+  if (!reads_unjoined_series ||
+      (compares_leaves && IsEquality(predicate) && (test.is_conjunct || test.is_in_last_call)))
+    return false;
   if (!reads_scan) return reads_attribute;
   // A threshold of an amount or a date names no contributor.
   return !IsOrderComparison(predicate) || predicate->arguments[0]->type.kind == TypeKind::kVarchar;

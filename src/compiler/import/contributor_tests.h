@@ -33,7 +33,7 @@ class ContributorTests {
 
  private:
   struct LeafColumn {
-    PlanPtr leaf;      // a scan, constant rows, or a union of literals
+    PlanPtr leaf;      // a scan, constant rows, or a union without the rule's scan
     size_t index = 0;  // in the table, or else in the leaf
 
     auto operator<=>(const LeafColumn&) const = default;
@@ -56,6 +56,8 @@ class ContributorTests {
   // Whether `predicate` is `a = b` or its negation, and no leaf occurs on both sides.
   bool ComparesLeaves(const ExpressionPtr& predicate) const;
   bool CanRepeatRows(const PlanPtr& leaf) const;
+  // Fills `series_`.
+  void FindSeries();
   bool CanSeparateContributors(const Test& test) const;
   // The tests of identifiers against constants, with all columns replaced by one.
   std::vector<ExpressionPtr> ListSelections(bool includes_exclusions) const;
@@ -71,10 +73,14 @@ class ContributorTests {
   std::vector<ExpressionPtr> calculations_;  // the operations that are no predicates
   std::set<ExpressionPtr> exclusions_;       // the tests of the conjuncts `a <> b` and `a NOT IN (...)`
   LeafColumns grouped_;
-  LeafColumns identifiers_;       // the rule's column, the unique keys, and what equals them
-  LeafColumns joined_;            // equal to a value of `lookups_` or `attributes_`
-  std::set<PlanPtr> lookups_;     // the scan, and the leaves that have one row for each of its rows
-  std::set<PlanPtr> attributes_;  // the leaves that are joined by an identifier
+  LeafColumns identifiers_;           // the rule's column, the unique keys, and what equals them
+  LeafColumns joined_;                // equal to a value of `lookups_` or `attributes_`
+  std::set<PlanPtr> lookups_;         // the scan, and the leaves that have one row for each of its rows
+  std::set<PlanPtr> attributes_;      // the leaves that are joined by an identifier
+  std::set<PlanPtr> ancestors_;       // of the scan, with the scan
+  std::set<PlanPtr> optional_nodes_;  // in the right input of a left join, without the scan
+  std::set<PlanPtr>
+      series_;  // the leaves that can repeat rows, and are grouped by or tested against such a leaf
   bool can_fail_ = false;
 };
 

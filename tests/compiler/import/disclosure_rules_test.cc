@@ -158,6 +158,24 @@ TEST(DisclosureRulesTest, KeepsBandsScenariosAndPairsOfContributors) {
     EXPECT_THAT(QueryUnderRule(sql), testing::Not(IsEmpty())) << sql;
 }
 
+TEST(DisclosureRulesTest, RefusesOverlapsThatEqualitiesForm) {
+  for (const std::string rows :
+       {"loans, range(3) s(j), range(3) t(k) WHERE bank_id = k + j",
+        "(FROM loans, range(7) t(k)) LEFT JOIN range(7) s(j) ON j = k AND j = bank_id WHERE j IS NULL",
+        "loans, (SELECT count(*) AS k FROM counterparties GROUP BY sector) WHERE bank_id <> k",
+        "loans, (SELECT days_past_due AS k FROM loans) WHERE bank_id <> k"})
+    ExpectRefusal("SELECT k, count(*) FROM " + rows + " GROUP BY k", "overlapping groups");
+}
+
+TEST(DisclosureRulesTest, UnionsPivotsAndUnrelatedSubqueriesFormNoOverlap) {
+  for (const std::string sql :
+       {("SELECT currency, count(*) FROM (SELECT currency FROM loans UNION ALL SELECT currency FROM trades) "
+         "WHERE currency <> 'USD' GROUP BY 1"),
+        "SELECT k, count(*) FILTER (currency = k) FROM loans, (VALUES ('EUR'), ('USD')) t(k) GROUP BY k",
+        "SELECT k, count(*) FROM loans, range(2) t(k) WHERE bank_id NOT IN (FROM range(2)) GROUP BY k"})
+    EXPECT_THAT(QueryUnderRule(sql), testing::Not(IsEmpty())) << sql;
+}
+
 TEST(DisclosureRulesTest, RemovesARowWhoseCallsDifferByOneContributor) {
   for (const std::string sql :
        {"SELECT sum(outstanding_amount) - sum(outstanding_amount) FILTER (bank_id <> 1) FROM loans",
