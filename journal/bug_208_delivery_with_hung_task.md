@@ -1,8 +1,11 @@
-# Bug 208: `snapshot add --timeout` does not end while a worker's task hangs without failing
+# Bug 208: `snapshot add --timeout` did not end while a worker's task hung
 
-- **Status.** Open.
-- **Found by** the fix of bug 105, by a model, as that fix's remainder.
-- **Symptom.** While `strace` delays the rename of the new segment, the command outlasts its timeout.
-- **Cause.** The timeout covers a task that keeps failing or has no worker, but not one that runs on a live worker.
-- **Workaround.** Interrupt the command, and restart that worker.
-- **Test.** `hung_deliveries.delivery_with_hung_task_times_out`, expected to fail.
+**Found by** the fix of bug 105, by a model, as that fix's remainder. While `strace` delayed a rename or a read, the command outlasted its timeout.
+
+**Cause.** The timeout covered a task that kept failing or had no worker. Nothing told a blocked task, inspection or segment copy from a long one.
+
+**Fix.** A `ProgressWatch` samples the CPU time of an operation's threads and child process. A job or a call ends once that has not advanced for the timeout, and for at least 10 s. The same rule ends the size measurements for which `approve` and `snapshot add` wait, and compactions; `status` names the worker of a batch's blocked task. An upload that timed out at the last worker is not retried for a second timeout. A limit on a task's duration was rejected, since a large CSV file takes minutes. A task that loops while using the CPU is not detected.
+
+**Tests.** `hung_deliveries`, `hung_disks.hung_*`.
+
+**Cost.** One probe per second for each long call, and a field in a worker's report. A sync that outlasts `--timeout` fails the delivery with exit code 3.

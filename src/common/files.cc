@@ -10,6 +10,7 @@
 
 #include "common/crypto.h"
 #include "common/error.h"
+#include "common/file_operations.h"
 
 namespace tercet {
 namespace {
@@ -27,6 +28,11 @@ void CheckRange(const fs::path& path, uint64_t file_size, uint64_t offset, uint6
   if (offset <= file_size && byte_count <= file_size - offset) return;
   throw EnvironmentError(fmt::format("cannot read {} bytes at offset {} of {}, which has {} bytes",
                                      byte_count, offset, path.string(), file_size));
+}
+
+int OpenDescriptor(const fs::path& path, int flags, mode_t permissions) {
+  const FileOperation operation(path);
+  return open(path.c_str(), flags | O_CLOEXEC, permissions);
 }
 
 class BufferedFile : public ReadableFile {
@@ -48,7 +54,7 @@ class BufferedFile : public ReadableFile {
 class SystemFile : public WritableFile, public ReadableFile {
  public:
   SystemFile(fs::path path, int flags, mode_t permissions = 0666)
-      : path_(std::move(path)), descriptor_(open(path_.c_str(), flags | O_CLOEXEC, permissions)) {
+      : path_(std::move(path)), descriptor_(OpenDescriptor(path_, flags, permissions)) {
     if (descriptor_ < 0) FailOperation("open", path_);
   }
   ~SystemFile() override { close(descriptor_); }
@@ -57,6 +63,7 @@ class SystemFile : public WritableFile, public ReadableFile {
 
   void Append(std::string_view bytes) override {
     while (!bytes.empty()) {
+      const FileOperation operation(path_);
       const ssize_t byte_count = write(descriptor_, bytes.data(), bytes.size());
       if (byte_count < 0 && errno != EINTR) FailOperation("write", path_);
       if (byte_count > 0) bytes.remove_prefix(byte_count);
@@ -64,6 +71,7 @@ class SystemFile : public WritableFile, public ReadableFile {
   }
 
   void Sync() override {
+    const FileOperation operation(path_);
     if (fsync(descriptor_) != 0) FailOperation("sync", path_);
   }
 
@@ -81,6 +89,7 @@ class SystemFile : public WritableFile, public ReadableFile {
     CheckRange(path_, GetSize(), offset, byte_count);
     std::string bytes(byte_count, '\0');
     for (size_t size = 0; size < byte_count;) {
+      const FileOperation operation(path_);
       const ssize_t read_count =
           pread(descriptor_, bytes.data() + size, byte_count - size, static_cast<off_t>(offset + size));
       if (read_count == 0) FailOperation("read", path_, std::make_error_code(std::errc::io_error));
@@ -96,6 +105,7 @@ class SystemFile : public WritableFile, public ReadableFile {
     size_t size = 0;
     while (true) {
       if (size == content.size()) content.resize(2 * size);
+      const FileOperation operation(path_);
       const ssize_t byte_count = read(descriptor_, content.data() + size, content.size() - size);
       if (byte_count == 0) break;
       if (byte_count < 0 && errno != EINTR) FailOperation("read", path_);
@@ -148,11 +158,13 @@ class SystemFileSystem : public FileSystem {
   void CreateDirectories(const fs::path& directory) override {
     if (Exists(directory)) return;
     CreateDirectories(GetParent(directory));
-    if (mkdir(directory.c_str(), 0777) != 0 && errno != EEXIST) FailOperation("create", directory);
+    if (const FileOperation operation(directory); mkdir(directory.c_str(), 0777) != 0 && errno != EEXIST)
+      FailOperation("create", directory);
     Sync(GetParent(directory));
   }
 
   void Rename(const fs::path& source, const fs::path& target) override {
+    const FileOperation operation(target);
     if (rename(source.c_str(), target.c_str()) != 0) FailOperation("replace", target);
   }
 

@@ -7,14 +7,19 @@
 #include <vector>
 
 #include "common/parallel_loop.h"
+#include "common/progress_watch.h"
 
 namespace tercet {
 
 void RunInParallel(size_t count, const std::function<void(size_t)>& function, size_t max_thread_count) {
   ParallelLoop loop(count, function);
   std::vector<std::jthread> threads;
-  for (size_t thread = 1; thread < std::min(count, max_thread_count); ++thread)
-    threads.emplace_back([&loop] { loop.RunIterations(); });
+  for (size_t thread = 1; thread < std::min(count, max_thread_count); ++thread) {
+    threads.emplace_back([&loop, watch = ProgressWatch::FindCurrentWatch()] {
+      const ProgressWatch::Scope scope(watch);
+      loop.RunIterations();
+    });
+  }
   loop.RunIterations();
   threads.clear();
   loop.WaitForIterations();

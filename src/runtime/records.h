@@ -88,11 +88,13 @@ using SettingsByOwner = std::map<std::string, LocalSettings>;
 struct RunStatus {
   TaskIndex task = 0;
   RunState state = RunState::kStarted;
-  std::string error;   // may hold private values
-  uint64_t round = 0;  // that a secret run is in
+  std::string error;             // may hold private values
+  uint64_t round = 0;            // that a secret run is in
+  uint64_t blocked_seconds = 0;  // of a local run, by its ProgressWatch
 
   using Self = RunStatus;
-  static constexpr auto kFields = std::tuple(&Self::task, &Self::state, &Self::error, &Self::round);
+  static constexpr auto kFields =
+      std::tuple(&Self::task, &Self::state, &Self::error, &Self::round, &Self::blocked_seconds);
   bool operator==(const RunStatus&) const = default;
 };
 
@@ -115,8 +117,9 @@ struct WorkerReport {
   size_t thread_count = 0;
   uint64_t memory_budget_bytes = 0;
   bool avoids_secret_tasks = false;
-  bool is_disk_full = false;  // a write has recently failed for lack of space
-  bool is_disk_low = false;   // less than half of `disk_budget_bytes` is free
+  bool is_disk_full = false;     // a write has recently failed for lack of space
+  bool is_disk_failing = false;  // a run has recently failed with IsDiskFailureError
+  bool is_disk_low = false;      // less than half of `disk_budget_bytes` is free
   // The free disk space when the worker last had no job, so that it reveals nothing about running queries.
   uint64_t disk_budget_bytes = 0;
   uint64_t resident_bytes = 0;  // rounded down; zero unless the process is this worker alone
@@ -126,8 +129,8 @@ struct WorkerReport {
   using Self = WorkerReport;
   static constexpr auto kFields =
       std::tuple(&Self::id, &Self::thread_count, &Self::memory_budget_bytes, &Self::avoids_secret_tasks,
-                 &Self::is_disk_full, &Self::is_disk_low, &Self::disk_budget_bytes, &Self::resident_bytes,
-                 &Self::segments, &Self::jobs);
+                 &Self::is_disk_full, &Self::is_disk_failing, &Self::is_disk_low, &Self::disk_budget_bytes,
+                 &Self::resident_bytes, &Self::segments, &Self::jobs);
   bool operator==(const WorkerReport&) const = default;
 };
 

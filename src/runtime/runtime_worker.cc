@@ -8,6 +8,7 @@
 #include "common/crypto.h"
 #include "common/files.h"
 #include "common/system_memory.h"
+#include "runtime/execution/disk_stall_detector.h"
 #include "runtime/execution/worker_job.h"
 #include "runtime/protocol.h"
 #include "runtime/support/allocator.h"
@@ -20,7 +21,7 @@ namespace {
 
 // A message may reach a worker before its run does. If the run never comes, the sender's run fails.
 constexpr std::chrono::seconds kEarlyMessageTimeout{30};
-// After a write fails for lack of space, other workers are preferred for this long.
+// After a write fails, other workers are preferred for this long.
 constexpr std::chrono::seconds kDiskFullDuration{30};
 // Smaller changes cause no report.
 constexpr uint64_t kResidentStepBytes = uint64_t{16} << 20;
@@ -111,10 +112,12 @@ class RuntimeWorker::Implementation {
   }
 
   void RunPass() {
+    if (stall_detector_.DetectStall()) return;
     const auto now = RuntimeClock::now();
     const std::vector<std::string> segments = services_.segments.ListSegments();
     report_.segments = {segments.begin(), segments.end()};
     report_.is_disk_full = services_.runs.WasDiskFullSince(now - kDiskFullDuration);
+    report_.is_disk_failing = services_.runs.HasDiskFailedSince(now - kDiskFullDuration);
     MeasureResources();
     services_.router.ExpireMessages(now - kEarlyMessageTimeout);
     for (LinkQueue& queue : std::views::values(services_.link_queues)) queue.ExpireMessages();
@@ -187,6 +190,7 @@ class RuntimeWorker::Implementation {
   const std::filesystem::path state_directory_;
   const std::filesystem::path checkpoint_directory_;
   const std::filesystem::path run_directory_;
+  DiskStallDetector stall_detector_{state_directory_, environment_.options.timeouts.disk_stall_timeout};
   WorkerReport report_;  // only RunPass changes it
   const std::shared_ptr<StatePublisher<WorkerReport>> publisher_;
   ReconcileLoop loop_;

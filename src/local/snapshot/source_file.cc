@@ -70,9 +70,7 @@ std::string InspectParquetFile(TaskDatabase& database, const TableDefinition& ta
   const ParquetSourceReader reader(database, table, file);
   VerifyPageChecksums(database, file.path);
   file.row_count = reader.CountRows();
-  // DuckDB 1.5.1 overruns its buffers on some corrupt pages in these encodings.
-  if (options.run_isolated_query && reader.HasDeltaEncoding())
-    options.run_isolated_query(reader.FormatDecodingQuery());
+  if (options.decodes_pages) database.GetConnection().Execute(reader.FormatDecodingQuery());
   reader.CheckConversions();
   return reader.FormatRows();
 }
@@ -110,7 +108,10 @@ SourceFile InspectSourceFile(const TableDefinition& table, const std::filesystem
                              const CsvFormat& csv_format, const InspectionOptions& options) {
   ValidateCsvFormat(csv_format);
   if (std::error_code error; !std::filesystem::is_regular_file(path, error)) {
-    throw UserError(fmt::format("{}: {}", path.string(), error ? error.message() : "not a regular file"));
+    const std::string message =
+        fmt::format("{}: {}", path.string(), error ? error.message() : "not a regular file");
+    if (NamesTransientError(message)) throw EnvironmentError(message);
+    throw UserError(message);
   }
   SourceFile file{.path = std::filesystem::absolute(path),
                   .csv_format = csv_format,

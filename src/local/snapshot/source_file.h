@@ -3,7 +3,6 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <functional>
 #include <map>
 #include <string>
 
@@ -38,8 +37,7 @@ struct InspectionOptions {
   std::string original_path;  // of which the file is a copy; it supplies the partition values
   bool reads_unique_ranges = false;
   std::string scratch_directory;  // empty: the system's temporary directory
-  // Runs a query that reads the file in another process, and throws UserError if it fails or crashes.
-  std::function<void(const std::string&)> run_isolated_query;
+  bool decodes_pages = false;     // of all of the table's columns in a Parquet file
 };
 
 // Checks that `path` is readable and has every column of `table`, and that a Parquet file's values convert

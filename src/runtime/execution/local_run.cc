@@ -22,6 +22,7 @@ void RemoveCorruptSegments(SegmentStore& store, const std::vector<std::string>& 
 DetachedCoroutine RunLocalTask(WorkerServices& services, std::shared_ptr<const JobContent> job, RunId id,
                                LocalAssignment assignment, std::shared_ptr<Run> run) {
   co_await services.local_pool.SwitchThread();
+  const ProgressWatch::Scope progress_scope(&run->GetProgressWatch());  // no co_await may follow
   run->CheckNotStopped();
   const LocalTask& task = job->local_job->GetTasks().at(assignment.task);
   if (assignment.inputs.size() != task.inputs.size() || assignment.segments.size() != task.segments.size()) {

@@ -63,6 +63,8 @@ void Run::FinishOperation(const std::exception_ptr& error) {
     std::tie(status_.state, status_.error) = ClassifyError(error);
     if (IsRetryable(status_.state) && IsDiskFullError(status_.error))
       group_.disk_full_time_ = RuntimeClock::now();
+    if (IsRetryable(status_.state) && IsDiskFailureError(status_.error))
+      group_.disk_failure_time_ = RuntimeClock::now();
     LogError();
   } else if (IsActive(old_state) && operation_count_ == 0) {
     status_.state = RunState::kDone;

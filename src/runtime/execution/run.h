@@ -11,6 +11,7 @@
 #include <string>
 
 #include "common/error.h"
+#include "common/progress_watch.h"
 #include "runtime/records.h"
 #include "runtime/support/detached_coroutine.h"
 #include "runtime/timeouts.h"
@@ -33,6 +34,7 @@ class RunGroup {
   void WaitUntilIdle();
   // Whether a run has failed for lack of disk space since `time`.
   bool WasDiskFullSince(RuntimeClock::time_point time) const { return disk_full_time_.load() >= time; }
+  bool HasDiskFailedSince(RuntimeClock::time_point time) const { return disk_failure_time_.load() >= time; }
 
  private:
   friend class Run;
@@ -41,6 +43,7 @@ class RunGroup {
   std::mutex mutex_;
   std::condition_variable idle_condition_;
   std::atomic<RuntimeClock::time_point> disk_full_time_ = RuntimeClock::time_point::min();
+  std::atomic<RuntimeClock::time_point> disk_failure_time_ = RuntimeClock::time_point::min();
   size_t operation_count_ = 0;
 };
 
@@ -64,6 +67,7 @@ class Run : public std::enable_shared_from_this<Run> {
   void LogStep(std::string_view event, RuntimeClock::time_point start_time) const;
   void RequestStop() { stop_source_.request_stop(); }
 
+  ProgressWatch& GetProgressWatch() { return progress_watch_; }
   RunStatus GetStatus() const;
   bool HasPendingOperations() const;
   std::stop_token GetStopToken() const { return stop_source_.get_token(); }
@@ -78,6 +82,7 @@ class Run : public std::enable_shared_from_this<Run> {
   const std::string description_;
   const RuntimeClock::time_point start_time_ = RuntimeClock::now();
   std::stop_source stop_source_;
+  ProgressWatch progress_watch_;
   mutable std::mutex mutex_;
   RunStatus status_;
   size_t operation_count_ = 0;

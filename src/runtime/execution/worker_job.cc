@@ -57,6 +57,11 @@ JobReport WorkerJob::ApplyAssignment(const JobAssignment& assignment) {
   JobReport report{.fingerprint = content_->fingerprint, .loading = UpdateLoading()};
   if (!is_loaded_) return report;
   report.local_runs = UpdateRuns(assignment.local_runs, local_runs_);
+  for (auto& [id, status] : report.local_runs) {
+    if (IsActive(status.state))
+      status.blocked_seconds =
+          local_runs_.at(id)->GetProgressWatch().MeasureBlockedTime() / std::chrono::seconds(1);
+  }
   report.local_runs.insert(unadopted_runs_.begin(), unadopted_runs_.end());
   if (content_->batch == nullptr) return report;
   report.secret_runs = UpdateRuns(assignment.secret_runs, secret_runs_);

@@ -100,6 +100,9 @@ void BatchDispatcher::ObserveLoading(const LiveWorkers& workers) {
     report_.is_broken |= IsFatal(state);
     if (worker.report->is_disk_full)
       report_.waiting_for.insert("free disk space on " + DescribePeer({organization_, Role::kWorker, name}));
+    if (worker.report->is_disk_failing)
+      report_.waiting_for.insert("a writable disk without I/O errors on " +
+                                 DescribePeer({organization_, Role::kWorker, name}));
   }
   report_.is_ready &= !is_loading;
 }

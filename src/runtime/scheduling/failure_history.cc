@@ -25,6 +25,8 @@ void FailureHistory::RecordError(const WorkerId& worker, const std::string& erro
     cause_ = fmt::format("worker {} ran out of memory", worker.name);
   } else if (IsDiskFullError(error)) {
     cause_ = fmt::format("the disk of worker {} is full", worker.name);
+  } else if (IsDiskFailureError(error)) {
+    cause_ = fmt::format("the disk of worker {} is read-only or has I/O errors", worker.name);
   } else if (cause_.empty()) {
     cause_ = fmt::format("worker {} lost a connection or a file; its log has the details", worker.name);
   }

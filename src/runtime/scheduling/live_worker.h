@@ -75,7 +75,8 @@ void PreferWorkers(std::vector<LiveWorker*>& candidates, const Predicate& is_pre
 }
 
 inline void PreferWorkersWithDiskSpace(std::vector<LiveWorker*>& candidates) {
-  PreferWorkers(candidates, [](const WorkerReport& report) { return !report.is_disk_full; });
+  PreferWorkers(candidates,
+                [](const WorkerReport& report) { return !report.is_disk_full && !report.is_disk_failing; });
 }
 
 // Null if that incarnation of the worker is not live.

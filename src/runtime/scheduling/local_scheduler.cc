@@ -111,6 +111,7 @@ bool LocalScheduler::ObserveRun(TaskIndex index, Run& run, LiveWorkers& workers,
       statistics_[definition.kind].weight += definition.weight;
     }
     run.state = status->state;
+    run.blocked_time = std::chrono::seconds(status->blocked_seconds);
     run.assignment = {.task = index};
   } else if (run.state != RunState::kStarted) {
     return false;
@@ -180,6 +181,20 @@ void LocalScheduler::AssignRuns(const std::set<TaskIndex>& required_tasks, LiveW
     for (const Run& run : task.runs) {
       workers.at(run.worker.name).assignment.jobs[key_.id].local_runs[run.id] = run.assignment;
     }
+  }
+  FindBlockedTask();
+}
+
+void LocalScheduler::FindBlockedTask() {
+  blocked_time_ = {};
+  for (const Task& task : tasks_) {
+    if (!task.is_needed || task.runs.empty()) continue;
+    const Run& run = *std::ranges::min_element(task.runs, {}, &Run::blocked_time);
+    if (run.blocked_time <= blocked_time_) continue;
+    blocked_time_ = run.blocked_time;
+    if (blocked_time_ < kMinBlockedTimeout) continue;
+    failure_description_ = fmt::format(
+        "a local task of this organization, which is blocked on worker {}; check its disk", run.worker.name);
   }
 }
 

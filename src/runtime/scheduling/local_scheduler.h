@@ -49,9 +49,11 @@ class LocalScheduler {
   void DiscardOutputs(TaskIndex task);
   // Why the last AssignRuns could not start a ready task, as a phrase without private values, or empty.
   const std::string& GetObstacle() const { return obstacle_; }
-  // Why a needed task keeps failing, or empty. It can depend on private values, so it stays in the
-  // organization.
+  // Why a needed task keeps failing or is blocked, or empty. It can depend on private values, so it stays in
+  // the organization.
   const std::string& GetFailureDescription() const { return failure_description_; }
+  // The longest time for which all runs of a needed task have been blocked.
+  std::chrono::seconds GetBlockedTime() const { return blocked_time_; }
   size_t CountActiveRuns() const { return active_workers_.size(); }
   size_t CountStartedRuns() const { return known_runs_.size(); }
 
@@ -63,6 +65,7 @@ class LocalScheduler {
     LocalAssignment assignment;
     std::vector<WorkerId> sources;  // the workers that it copies files from
     RuntimeClock::time_point start_time;
+    std::chrono::seconds blocked_time{};
   };
 
   struct Task {
@@ -86,6 +89,7 @@ class LocalScheduler {
   bool ObserveRun(TaskIndex index, Run& run, LiveWorkers& workers, RuntimeClock::time_point now);
   void HandleFailure(TaskIndex index, const RunStatus& status, RuntimeClock::time_point now);
   void KeepFinishedRun(TaskIndex index, RuntimeClock::time_point now);
+  void FindBlockedTask();
   bool CanAdmitRun(TaskIndex index, const LiveWorker& worker) const;
   bool IsSlow(TaskIndex index, RuntimeClock::time_point now) const;
   LiveWorker* ChooseWorker(TaskIndex index, LiveWorkers& workers, RuntimeClock::time_point now);
@@ -100,6 +104,7 @@ class LocalScheduler {
   std::map<size_t, KindStatistics> statistics_;                       // by kind
   std::map<std::string, RuntimeClock::time_point> slow_until_times_;  // by worker name
   std::multiset<std::string> active_workers_;                         // the worker name of each active run
+  std::chrono::seconds blocked_time_{};
   std::string obstacle_;
   std::string failure_description_;
 };

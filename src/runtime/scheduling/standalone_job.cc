@@ -38,7 +38,8 @@ void StandaloneJob::AssignRuns(LiveWorkers& workers, RuntimeClock::time_point no
   DetectStall(now);
 }
 
-// A run that takes long is no stall. So one is reported only at a repeated failure, or while nothing runs.
+// A run that takes long is no stall. So one is reported only at a repeated failure, for a blocked task,
+// or while nothing runs.
 void StandaloneJob::DetectStall(RuntimeClock::time_point now) {
   if (!stall_timeout_) return;
   for (TaskIndex task = 0; task < has_finished_.size(); ++task) {
@@ -55,8 +56,10 @@ void StandaloneJob::DetectStall(RuntimeClock::time_point now) {
     return;
   }
   if (!stall_time_) stall_time_ = now;
-  if (now - *stall_time_ < *stall_timeout_) return;
-  if (!has_new_failure && scheduler_.CountActiveRuns() > 0) return;
+  const bool is_blocked = scheduler_.GetBlockedTime() >= std::max(*stall_timeout_, kMinBlockedTimeout);
+  const bool is_failing = has_new_failure && scheduler_.GetBlockedTime() < kMinBlockedTimeout;
+  const bool is_overdue = now - *stall_time_ >= *stall_timeout_;
+  if (!is_blocked && !(is_overdue && (is_failing || scheduler_.CountActiveRuns() == 0))) return;
   stall_error_ = fmt::format("{}{} s, waiting for {}", kStallMessage,
                              std::chrono::ceil<std::chrono::seconds>(*stall_timeout_).count(), cause);
 }

@@ -49,15 +49,17 @@ struct InspectRequest {
   CsvFormat csv_format;
   InspectionOptions options;
   std::string policy_hash;  // as in SnapshotJobParameters
+  std::string call_id;      // for kGetBlockedTime
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InspectRequest, table, path, csv_format, options, policy_hash)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InspectRequest, table, path, csv_format, options, policy_hash, call_id)
 
 struct SegmentCopy {
   std::string segment_id;
   WorkerFile source;
   std::string publisher;  // the organization of `source`, if it is another one
+  std::string call_id;    // for kGetBlockedTime
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentCopy, segment_id, source, publisher)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentCopy, segment_id, source, publisher, call_id)
 
 struct SegmentList {
   std::string snapshot_id;
@@ -103,6 +105,10 @@ inline constexpr Method<InspectRequest, SourceFile> kInspectFile{
 // Whether all of these source files still exist.
 inline constexpr Method<std::vector<std::string>, bool> kCheckFiles{
     MakeWorkerMessageType("worker.check_files")};
+
+// From a call's ID to the milliseconds for which its handler has been blocked.
+inline constexpr Method<std::string, int64_t> kGetBlockedTime{
+    MakeWorkerMessageType("worker.get_blocked_time")};
 
 // Both return once the worker has synced its copy.
 inline constexpr Method<SegmentCopy, NoBody> kStoreSegment{MakeWorkerMessageType("worker.store_segment")};

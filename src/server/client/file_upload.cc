@@ -1,7 +1,9 @@
 #include "server/client/file_upload.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <cerrno>
 #include <fstream>
 #include <set>
 
@@ -70,17 +72,27 @@ SourceLocation FileUpload::UploadFile(const std::string& path, size_t file_index
   SourceLocation location{.worker = workers_[file_index % workers_.size()], .display_name = path};
   const std::string version = GetFileVersion(path);
   std::ifstream file(path, std::ios::binary);
+  if (!file.is_open()) FailSourceRead(path, {errno, std::generic_category()});
   UploadChunk chunk{upload_id_, file_index, std::filesystem::path(path).filename().string()};
   while (!file.eof()) {
     std::string bytes(kChunkBytes, '\0');
-    if (!file.read(bytes.data(), kChunkBytes) && !file.eof()) throw UserError("cannot read " + path);
+    if (!file.read(bytes.data(), kChunkBytes) && !file.eof())
+      FailSourceRead(path, {errno, std::generic_category()});
     bytes.resize(file.gcount());
     Message message{.payload = Payload(std::move(bytes))};
     message.header = chunk;
     chunk.offset += message.payload.size();
-    location.path = ConvertBody<std::string>(
-        transport_.Call(GetEndpoint(location.worker), kUploadChunk, std::move(message), {.timeout = timeout_})
-            .header);
+    const auto start_time = std::chrono::steady_clock::now();
+    try {
+      location.path = ConvertBody<std::string>(
+          transport_
+              .Call(GetEndpoint(location.worker), kUploadChunk, std::move(message), {.timeout = timeout_})
+              .header);
+    } catch (const EnvironmentError& error) {
+      throw UploadError(
+          fmt::format("cannot upload {} to worker {}: {}", path, location.worker.name, error.what()),
+          file_index % workers_.size(), std::chrono::steady_clock::now() - start_time >= timeout_);
+    }
   }
   CheckFileUnchanged(path, version);
   return location;

@@ -10,6 +10,20 @@
 
 namespace tercet {
 
+// A worker has not stored a chunk.
+class UploadError : public EnvironmentError {
+ public:
+  UploadError(const std::string& message, size_t worker_index, bool is_timeout)
+      : EnvironmentError(message), worker_index_(worker_index), is_timeout_(is_timeout) {}
+
+  size_t GetWorkerIndex() const { return worker_index_; }
+  bool IsTimeout() const { return is_timeout_; }
+
+ private:
+  size_t worker_index_;
+  bool is_timeout_;
+};
+
 class FileUpload {
  public:
   // `timeout` applies to each chunk.
@@ -19,7 +33,8 @@ class FileUpload {
   FileUpload(const FileUpload&) = delete;
   FileUpload& operator=(const FileUpload&) = delete;
 
-  // Distributes the files round-robin. Throws UserError if one is unreadable or listed twice.
+  // Distributes the files round-robin. Throws UserError if one is unreadable or listed twice, and
+  // UploadError if a worker fails.
   std::vector<SourceLocation> UploadFiles(const std::vector<std::string>& paths);
 
  private:

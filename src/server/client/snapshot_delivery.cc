@@ -52,9 +52,20 @@ std::vector<AddedSnapshot> SnapshotDelivery::RunAttempt() {
   std::vector<WorkerAddress> workers = CallCoordinator(kListLiveWorkers, nullptr);
   if (workers.empty()) throw EnvironmentError("waiting for a worker of " + coordinator_.organization);
   DeliveryRequest request{imports_, attempt_id_, *start_index_};
-  FileUpload upload(transport_, std::move(workers), timeout_);
+  const auto has_failed = [&](const WorkerAddress& worker) {
+    return failed_worker_names_.contains(worker.name);
+  };
+  if (std::ranges::all_of(workers, has_failed)) failed_worker_names_.clear();
+  std::erase_if(workers, has_failed);
+  FileUpload upload(transport_, workers, timeout_);
   for (SnapshotImport& entry : request.imports) {
-    entry.uploads = upload.UploadFiles(entry.files);
+    try {
+      entry.uploads = upload.UploadFiles(entry.files);
+    } catch (const UploadError& error) {
+      if (error.IsTimeout() && workers.size() == 1) throw StallError(error.what());
+      failed_worker_names_.insert(workers.at(error.GetWorkerIndex()).name);
+      throw;
+    }
     entry.worker_files = listing_->files[entry.table];
   }
   CheckFilesUnchanged();

@@ -5,6 +5,7 @@
 #include <chrono>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -38,6 +39,7 @@ class SnapshotDelivery {
   std::map<std::string, std::string> file_versions_;  // by local path
   std::optional<uint64_t> start_index_;
   std::optional<SourceListing> listing_;
+  std::set<std::string> failed_worker_names_;  // of uploads, which later attempts send elsewhere
   std::string attempt_id_;
 };
 

@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "common/threads.h"
+#include "server/coordinator/watched_call.h"
 
 namespace tercet {
 namespace {
@@ -41,7 +42,8 @@ std::vector<WorkerAddress> OrderTargets(size_t rank, const std::vector<WorkerAdd
 
 std::vector<WorkerAddress> StoreReplicas(const CoordinatorContext& context,
                                          const std::vector<SegmentCopy>& sources,
-                                         const std::vector<WorkerAddress>& targets, size_t copy_count) {
+                                         const std::vector<WorkerAddress>& targets, size_t copy_count,
+                                         std::chrono::milliseconds stall_timeout) {
   std::vector<WorkerAddress> holders(copy_count);
   std::atomic<size_t> next_index = 0;
   std::mutex mutex;
@@ -50,7 +52,12 @@ std::vector<WorkerAddress> StoreReplicas(const CoordinatorContext& context,
     for (size_t index = next_index++; index < targets.size(); index = next_index++) {
       for (const SegmentCopy& source : sources) {
         try {
-          context.CallWorker(targets[index], kStoreSegment, source, kBulkCallTimeout);
+          const auto call = [&](const CoordinatorContext& call_context, const std::string& call_id) {
+            SegmentCopy request = source;
+            request.call_id = call_id;
+            call_context.CallWorker(targets[index], kStoreSegment, request, kBulkCallTimeout);
+          };
+          RunWatchedCall(context, targets[index], "storing a segment", stall_timeout, call);
           holders[copy] = targets[index];
           return;
         } catch (const EnvironmentError& error) {

@@ -20,10 +20,11 @@ std::vector<WorkerAddress> OrderTargets(size_t rank, const std::vector<WorkerAdd
                                         std::vector<WorkerAddress> preferred = {});
 
 // Stores one segment on the first `copy_count` of `targets` that can store it from any of `sources`, and
-// returns those. Throws EnvironmentError if fewer can.
+// returns those. Throws EnvironmentError if fewer can. `stall_timeout` is that of RunWatchedCall.
 std::vector<WorkerAddress> StoreReplicas(const CoordinatorContext& context,
                                          const std::vector<SegmentCopy>& sources,
-                                         const std::vector<WorkerAddress>& targets, size_t copy_count);
+                                         const std::vector<WorkerAddress>& targets, size_t copy_count,
+                                         std::chrono::milliseconds stall_timeout = kBulkCallTimeout);
 
 // Copies each of `segment_ids` that has an intact replica in `inventories`, and either no second one or an
 // unreadable one. Returns the least number of intact replicas afterwards, or kReplicaCount if that is less.

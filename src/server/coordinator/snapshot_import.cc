@@ -135,7 +135,8 @@ class TableImporter {
       try {
         return BuildRecord(pending_records, stores_segments, detector);
       } catch (const EnvironmentError& error) {
-        if (!detector.WaitForLoss()) throw;
+        const bool is_stall = std::string_view(error.what()).starts_with(kStallMessage);
+        if (!detector.WaitForLoss() || (is_stall && context_.ListLiveWorkers().size() < kReplicaCount)) throw;
         spdlog::warn("event=snapshot_worker_lost table={} cause={:?}", request_.table, error.what());
         result_ = {};
       }
@@ -196,7 +197,7 @@ class TableImporter {
     if (request_.KeepsRows()) job_request.base = LoadBase();
     const CatalogContent catalog = LoadDomainTables(job_context, replicas_, reservation_, pending_records,
                                                     request_.business_date, job_request);
-    job_request.files = InspectSourceFiles(job_context, request_, sources_, result_.warnings);
+    job_request.files = InspectSourceFiles(job_context, request_, sources_, result_.warnings, timeout_);
     result_.file_count = job_request.files.size();
     for (const SourceFile& file : job_request.files) result_.row_count += file.row_count;
     if (request_.is_append && !request_.allows_duplicate_files) CheckAppendedBytes(job_request);

@@ -99,7 +99,7 @@ class JobRun {
     const std::vector<WorkerAddress> workers = OrderReplicaWorkers(result.bucket);
     runner_.reservation.ReserveItems({summary.segments[0].id});
     StoreReplicas(context_, {{summary.segments[0].id, files[1]}}, workers,
-                  std::min(workers.size(), kReplicaCount));
+                  std::min(workers.size(), kReplicaCount), runner_.stall_timeout);
     return summary;
   }
 

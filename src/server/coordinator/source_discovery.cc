@@ -11,6 +11,7 @@
 #include "local/snapshot/source_paths.h"
 #include "server/api/request_validation.h"
 #include "server/api/worker_protocol.h"
+#include "server/coordinator/watched_call.h"
 
 namespace tercet {
 namespace {
@@ -20,20 +21,25 @@ constexpr std::chrono::hours kInspectionTimeout{1};
 constexpr size_t kInspectionsPerWorker = 3;
 
 std::vector<SourceFile> InspectEachFile(const CoordinatorContext& context, const SnapshotImport& request,
-                                        const std::vector<SourceLocation>& sources) {
+                                        const std::vector<SourceLocation>& sources,
+                                        std::chrono::milliseconds stall_timeout) {
   std::map<std::string, std::vector<size_t>> indexes_by_worker;
   for (size_t index = 0; index < sources.size(); ++index)
     indexes_by_worker[sources[index].worker.name].push_back(index);
   std::vector<SourceFile> files(sources.size());
   const auto inspect_file = [&](size_t index) {
     const SourceLocation& source = sources[index];
-    files[index] = context.CallWorker(source.worker, kInspectFile,
-                                      {request.table,
-                                       source.path,
-                                       request.csv_format,
-                                       {source.display_name, request.KeepsRows()},
-                                       context.federation.policy_hash},
-                                      kInspectionTimeout);
+    const auto call = [&](const CoordinatorContext& call_context, const std::string& call_id) {
+      files[index] = call_context.CallWorker(source.worker, kInspectFile,
+                                             {request.table,
+                                              source.path,
+                                              request.csv_format,
+                                              {source.display_name, request.KeepsRows()},
+                                              context.federation.policy_hash,
+                                              call_id},
+                                             kInspectionTimeout);
+    };
+    RunWatchedCall(context, source.worker, "reading " + source.display_name, stall_timeout, call);
     files[index].worker = source.worker.name;
     if (!source.version.empty() && !source.version.starts_with(files[index].version + " ")) {
       throw UserError(fmt::format("{}: the file on {} has changed since the command started; add it again",
@@ -123,8 +129,9 @@ SourceListing FindSourceFiles(const CoordinatorContext& context, const std::vect
 
 std::vector<SourceFile> InspectSourceFiles(const CoordinatorContext& context, const SnapshotImport& request,
                                            std::vector<SourceLocation>& sources,
-                                           std::vector<std::string>& warnings) {
-  const std::vector<SourceFile> files = InspectEachFile(context, request, sources);
+                                           std::vector<std::string>& warnings,
+                                           std::chrono::milliseconds stall_timeout) {
+  const std::vector<SourceFile> files = InspectEachFile(context, request, sources, stall_timeout);
   std::vector<SourceFile> distinct_files;
   std::vector<size_t> merged_indexes;
   std::map<std::pair<uint64_t, std::string>, size_t> first_copies;  // by content and relative path

@@ -1,13 +1,15 @@
 #include "server/isolation/isolated_call.h"
 
 #include <fmt/format.h>
+#include <poll.h>
 #include <pthread.h>
-#include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <csignal>
 #include <fstream>
@@ -20,8 +22,7 @@
 
 #include "common/child_process.h"
 #include "common/crypto.h"
-#include "common/files.h"
-#include "common/threads.h"
+#include "common/progress_watch.h"
 
 namespace tercet {
 namespace {
@@ -30,6 +31,7 @@ using nlohmann::json;
 
 constexpr int kEnvironmentFailureStatus = 127;  // also the status of a failed exec and of the dynamic loader
 constexpr std::chrono::milliseconds kPollInterval{3};
+constexpr size_t kReceiveBufferBytes = 64 << 10;
 constexpr size_t kMaxCachedCount = 4096;
 #ifdef __SANITIZE_ADDRESS__
 constexpr uint64_t kMemoryOverheadFactor = 4;  // red zones, shadow memory and the quarantine of freed blocks
@@ -42,51 +44,82 @@ std::atomic<bool>& GetEnabledFlag() {
   return is_enabled;
 }
 
-// A file without a name, so that no SQL text or result reaches a disk.
-class MemoryFile {
+// Carries a request to a child and its response back. Unlike a file, a socket is exempt from a limit on file
+// sizes, and no SQL text or result reaches a disk. The child first sends one byte to show that it has
+// started.
+class ChildChannel {
  public:
-  MemoryFile() : descriptor_(memfd_create("isolated_call", MFD_CLOEXEC)) {
-    if (descriptor_ < 0) throw std::system_error(errno, std::generic_category(), "memfd_create");
+  explicit ChildChannel(const json& request) {
+    json::to_msgpack(request, request_);
+    if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, descriptors_.data()) != 0)
+      throw std::system_error(errno, std::generic_category(), "socketpair");
   }
-  ~MemoryFile() { close(descriptor_); }
-  MemoryFile(const MemoryFile&) = delete;
-  MemoryFile& operator=(const MemoryFile&) = delete;
+  ~ChildChannel() {
+    for (const int descriptor : descriptors_) close(descriptor);
+  }
+  ChildChannel(const ChildChannel&) = delete;
+  ChildChannel& operator=(const ChildChannel&) = delete;
 
-  int GetDescriptor() const { return descriptor_; }
-  // A child shares the offset of an inherited descriptor.
-  bool IsReadByChild() const { return lseek(descriptor_, 0, SEEK_CUR) > 0; }
+  int GetChildDescriptor() const { return descriptors_[1]; }
+  bool HasChildStarted() const { return !response_.empty(); }
 
-  void WriteValue(const json& value) const {
-    std::ofstream stream(GetPath(), std::ios::binary);
-    json::to_msgpack(value, stream);
-    if (!stream.flush()) throw EnvironmentError("cannot write the request of a child process");
+  // Waits for at most `timeout`. Returns false if the socket was not ready.
+  bool TransferBytes(std::chrono::milliseconds timeout) {
+    pollfd socket{.fd = descriptors_[0], .events = POLLIN};
+    if (sent_byte_count_ < request_.size()) socket.events |= POLLOUT;
+    if (GetCount(TEMP_FAILURE_RETRY(poll(&socket, 1, static_cast<int>(timeout.count())))) == 0) return false;
+    if ((socket.revents & POLLOUT) != 0) {
+      sent_byte_count_ += GetCount(send(socket.fd, &request_[sent_byte_count_],
+                                        request_.size() - sent_byte_count_, MSG_DONTWAIT | MSG_NOSIGNAL));
+      if (sent_byte_count_ == request_.size()) shutdown(socket.fd, SHUT_WR);
+    }
+    if ((socket.revents & POLLIN) != 0) {
+      std::string buffer(kReceiveBufferBytes, '\0');
+      response_.append(buffer, 0, GetCount(recv(socket.fd, buffer.data(), buffer.size(), MSG_DONTWAIT)));
+    }
+    return true;
   }
 
-  json ReadValue() const { return json::from_msgpack(ReadFile(GetPath())); }
+  // After the child has exited. This process still holds the child's end, so the socket shows no end of file.
+  json ReadResponse() {
+    sent_byte_count_ = request_.size();
+    while (TransferBytes({})) {
+    }
+    return json::from_msgpack(std::string_view(response_).substr(1));
+  }
 
  private:
-  std::string GetPath() const { return fmt::format("/proc/self/fd/{}", descriptor_); }
+  static size_t GetCount(ssize_t result) {
+    if (result < 0 && errno != EAGAIN)
+      throw std::system_error(errno, std::generic_category(), "the socket of a child process");
+    return std::max<ssize_t>(result, 0);
+  }
 
-  int descriptor_;
+  std::array<int, 2> descriptors_{};
+  std::string request_;
+  size_t sent_byte_count_ = 0;
+  std::string response_;
 };
 
 [[noreturn]] void FailTimeLimit(std::chrono::seconds limit) {
   throw IsolatedCallError(fmt::format("needs more than {} s", limit.count()), /*is_timeout=*/true);
 }
 
-int WaitWithinLimits(ChildProcess& child, const MemoryFile& input, const IsolationLimits& limits,
+int WaitWithinLimits(ChildProcess& child, ChildChannel& channel, const IsolationLimits& limits,
                      const std::stop_token& stop_token) {
+  const ProgressWatch::Scope scope(ProgressWatch::FindCurrentWatch(), child.GetProcessId());
   const auto deadline = std::chrono::steady_clock::now() + limits.timeout;
   while (true) {
     if (const std::optional<int> status = child.PollWaitStatus()) return *status;
     // Until its exec, the child has the memory of its parent.
-    if (input.IsReadByChild() &&
+    if (channel.HasChildStarted() &&
         child.GetPeakResidentBytes() >> 20 > limits.resident_mib * kMemoryOverheadFactor) {
       throw IsolatedCallError(fmt::format("needs more than {} MiB of memory", limits.resident_mib),
                               /*is_timeout=*/false);
     }
     if (std::chrono::steady_clock::now() > deadline) FailTimeLimit(limits.timeout);
-    if (!SleepFor(kPollInterval, stop_token)) throw EnvironmentError("the node is stopping");
+    channel.TransferBytes(kPollInterval);
+    if (stop_token.stop_requested()) throw EnvironmentError("the node is stopping");
   }
 }
 
@@ -104,13 +137,11 @@ void CheckWaitStatus(int status, const IsolationLimits& limits) {
 }
 
 json CallInChild(const json& call, const IsolationLimits& limits, const std::stop_token& stop_token) {
-  const MemoryFile input;
-  const MemoryFile output;
-  input.WriteValue(call);
-  ChildProcess child({"/proc/self/exe", std::string(kIsolatedCallArgument)}, input.GetDescriptor(),
-                     output.GetDescriptor());
-  CheckWaitStatus(WaitWithinLimits(child, input, limits, stop_token), limits);
-  return output.ReadValue();
+  ChildChannel channel(call);
+  ChildProcess child({"/proc/self/exe", std::string(kIsolatedCallArgument)}, channel.GetChildDescriptor(),
+                     channel.GetChildDescriptor());
+  CheckWaitStatus(WaitWithinLimits(child, channel, limits, stop_token), limits);
+  return channel.ReadResponse();
 }
 
 void ApplyLimits(rlim_t cpu_seconds) {
@@ -192,6 +223,7 @@ int ServeIsolatedCall(std::initializer_list<IsolatedFunction> functions) {
   // An exception escapes only if the system refuses memory, a thread or a descriptor, also inside DuckDB.
   std::set_terminate([] { std::_Exit(kEnvironmentFailureStatus); });
   std::ios::sync_with_stdio(false);
+  std::cout.put('\0').flush();
   const json call = json::from_msgpack(std::cin);
   ApplyLimits(call.at("cpu_seconds").get<rlim_t>());
   const auto* function =

@@ -28,8 +28,9 @@ class Worker : public Node {
       : federation_(std::move(federation)),
         transport_(std::move(transport_options)),
         plan_cache_(federation_),
-        storage_(transport_, config.state_directory, options.scrub_interval),
-        source_files_(transport_, config, federation_),
+        watched_calls_(transport_),
+        storage_(transport_, watched_calls_, config.state_directory, options.scrub_interval),
+        source_files_(transport_, watched_calls_, config, federation_),
         runtime_(transport_, config, federation_, storage_.GetSegmentStore(), MakeRuntimeOptions(options)) {
     ServeNodeDescription(transport_, federation_, config.state_directory);
     ServeMethod(transport_, kReadLedger, [this](const LedgerRequest& request) {
@@ -94,6 +95,7 @@ class Worker : public Node {
   const Federation federation_;
   Transport transport_;
   PlanCache plan_cache_;
+  WatchedCalls watched_calls_;
   SnapshotStorage storage_;
   SourceFileService source_files_;
   RuntimeWorker runtime_;

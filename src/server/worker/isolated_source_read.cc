@@ -3,7 +3,8 @@
 #include <fmt/format.h>
 
 #include "common/files.h"
-#include "local/snapshot/source_reader.h"
+#include "local/task_database.h"
+#include "server/api/worker_protocol.h"
 
 namespace tercet {
 namespace {
@@ -12,30 +13,61 @@ namespace {
 constexpr uint64_t kMinBytesPerSecond = 100'000;
 constexpr std::chrono::seconds kMinCpuTime = std::chrono::minutes(10);
 
+// Only what an inspection needs.
+nlohmann::json EncodeTable(const TableDefinition& table) {
+  nlohmann::json encoded = {{"name", table.name}, {"keys", table.keys}, {"unique_keys", table.unique_keys}};
+  for (const ColumnDefinition& column : table.columns)
+    encoded["columns"].push_back(
+        {{"name", column.name}, {"type", column.type.name}, {"is_nullable", column.is_nullable}});
+  return encoded;
+}
+
+TableDefinition DecodeTable(const nlohmann::json& encoded) {
+  TableDefinition table;
+  encoded.at("name").get_to(table.name);
+  encoded.at("keys").get_to(table.keys);
+  encoded.at("unique_keys").get_to(table.unique_keys);
+  for (const nlohmann::json& column : encoded.at("columns")) {
+    table.columns.push_back({.name = column.at("name"),
+                             .type = ParseType(column.at("type").get<std::string>()),
+                             .is_nullable = column.at("is_nullable")});
+  }
+  return table;
+}
+
 nlohmann::json ReadSource(const nlohmann::json& request) {
-  RunWithDatabase(request.at("scratch_directory").get<std::string>(), {}, [&](TaskDatabase& database) {
-    ReportReadErrors(request.at("path").get<std::string>(),
-                     [&] { database.GetConnection().Execute(request.at("sql").get<std::string>()); });
-  });
-  return nullptr;
+  auto options = request.at("options").get<InspectionOptions>();
+  options.scratch_directory = request.at("scratch_directory");
+  options.decodes_pages = true;
+  return InspectSourceFile(DecodeTable(request.at("table")), request.at("path").get<std::string>(),
+                           request.at("csv_format").get<CsvFormat>(), options);
 }
 
 }  // namespace
 
 const IsolatedFunction kReadSource{"read_source", ReadSource};
 
-void ReadSourceInChild(const std::filesystem::path& path, const std::string& sql,
-                       const std::filesystem::path& scratch_directory) {
-  const TemporaryDirectory directory(scratch_directory);  // a crashed child removes nothing
+SourceFile ReadSourceInChild(const TableDefinition& table, const std::filesystem::path& path,
+                             const CsvFormat& csv_format, const InspectionOptions& options) {
+  const TemporaryDirectory directory(options.scratch_directory);  // a crashed child removes nothing
+  std::error_code size_error;                                     // the child reports it
+  const uint64_t byte_count = std::filesystem::file_size(path, size_error);
   const std::chrono::seconds cpu_time =
-      kMinCpuTime + std::chrono::seconds(std::filesystem::file_size(path) / kMinBytesPerSecond);
+      kMinCpuTime + std::chrono::seconds(size_error ? 0 : byte_count / kMinBytesPerSecond);
   try {
-    CallIsolated(kReadSource,
-                 {{"path", path.string()}, {"sql", sql}, {"scratch_directory", directory.GetPath().string()}},
-                 {.cpu_time = cpu_time, .timeout = 10 * cpu_time});
+    return CallIsolated(kReadSource,
+                        {{"table", EncodeTable(table)},
+                         {"path", path.string()},
+                         {"csv_format", csv_format},
+                         {"options", options},
+                         {"scratch_directory", directory.GetPath().string()}},
+                        {.cpu_time = cpu_time, .timeout = 10 * cpu_time})
+        .get<SourceFile>();
   } catch (const IsolatedCallError&) {
+    // DuckDB also crashes on some refused allocations.
+    if (!CanAllocate(TaskLimits().memory_bytes)) throw EnvironmentError("the worker is out of memory");
     throw UserError(
-        fmt::format("{}: the file is corrupt, because decoding its pages crashes or exceeds a limit; export "
+        fmt::format("{}: the file is corrupt, because decoding it crashes or exceeds a limit; export "
                     "or copy it again",
                     path.string()));
   }

@@ -1,18 +1,18 @@
-// Reads a source file in a child process, so that a corrupt one cannot crash the worker.
+// Inspects a Parquet file in a child process, because DuckDB 1.5.1 crashes on some corrupt footers and pages.
 #pragma once
 
 #include <filesystem>
-#include <string>
 
+#include "local/snapshot/source_file.h"
 #include "server/isolation/isolated_call.h"
 
 namespace tercet {
 
 extern const IsolatedFunction kReadSource;
 
-// Runs `sql`, which reads `path`. Throws UserError naming `path` if the file is at fault, and otherwise
-// EnvironmentError.
-void ReadSourceInChild(const std::filesystem::path& path, const std::string& sql,
-                       const std::filesystem::path& scratch_directory);
+// InspectSourceFile, which here also decodes every page that a task will read. `options` needs a scratch
+// directory. Throws UserError naming `path` if the file is at fault, and otherwise EnvironmentError.
+SourceFile ReadSourceInChild(const TableDefinition& table, const std::filesystem::path& path,
+                             const CsvFormat& csv_format, const InspectionOptions& options);
 
 }  // namespace tercet

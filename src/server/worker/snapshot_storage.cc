@@ -36,7 +36,8 @@ void CopyPublicSegment(Transport& transport, const SegmentCopy& copy, const std:
 
 }  // namespace
 
-SnapshotStorage::SnapshotStorage(Transport& transport, const std::filesystem::path& state_directory,
+SnapshotStorage::SnapshotStorage(Transport& transport, WatchedCalls& watched_calls,
+                                 const std::filesystem::path& state_directory,
                                  std::chrono::milliseconds scrub_interval)
     : transport_(transport),
       state_directory_(state_directory),
@@ -51,7 +52,7 @@ SnapshotStorage::SnapshotStorage(Transport& transport, const std::filesystem::pa
   for (const char* name : {"incoming", "segment_lists", "pending_lists"})
     GetSystemFileSystem().CreateDirectories(state_directory / name);
   GetSystemFileSystem().Sync(state_directory);  // an earlier process may have stopped before its sync
-  ServeMethod(transport, kStoreSegment, [this](const SegmentCopy& copy) { StoreSegment(copy); });
+  watched_calls.ServeWatchedMethod(kStoreSegment, [this](const SegmentCopy& copy) { StoreSegment(copy); });
   ServeMethod(transport, kStoreSegmentList,
               [this](const SegmentList& list) { return StoreSegmentList(list); });
   ServeMethod(transport, kConfirmSegmentLists,

@@ -12,6 +12,7 @@
 #include "local/snapshot/segment_store.h"
 #include "server/api/worker_protocol.h"
 #include "server/storage/checksummed_store.h"
+#include "server/worker/watched_calls.h"
 
 namespace tercet {
 
@@ -19,8 +20,8 @@ namespace tercet {
 class SnapshotStorage {
  public:
   // Registers its handlers.
-  SnapshotStorage(Transport& transport, const std::filesystem::path& state_directory,
-                  std::chrono::milliseconds scrub_interval);
+  SnapshotStorage(Transport& transport, WatchedCalls& watched_calls,
+                  const std::filesystem::path& state_directory, std::chrono::milliseconds scrub_interval);
 
   SegmentStore& GetSegmentStore() { return segments_; }
 

@@ -9,6 +9,7 @@
 #include "common/threads.h"
 #include "local/snapshot/source_integrity.h"
 #include "local/snapshot/source_paths.h"
+#include "local/snapshot/source_reader.h"
 #include "server/storage/checksummed_store.h"
 #include "server/worker/isolated_source_read.h"
 
@@ -45,8 +46,8 @@ void CheckWorkerPolicy(const Federation& federation, const std::string& policy_h
     throw EnvironmentError("the worker has yet to restart with its coordinator's policy");
 }
 
-SourceFileService::SourceFileService(Transport& transport, const NodeConfig& config,
-                                     const Federation& federation)
+SourceFileService::SourceFileService(Transport& transport, WatchedCalls& watched_calls,
+                                     const NodeConfig& config, const Federation& federation)
     : federation_(federation),
       upload_directory_(fs::canonical(config.state_directory) / "uploads"),
       import_directory_(config.import_directory) {
@@ -68,15 +69,14 @@ SourceFileService::SourceFileService(Transport& transport, const NodeConfig& con
   ServeMethod(transport, kCheckFiles, [](const std::vector<std::string>& paths) {
     return std::ranges::all_of(paths, [](const std::string& path) { return fs::exists(path); });
   });
-  ServeMethod(transport, kInspectFile, [this](const InspectRequest& request) {
+  watched_calls.ServeWatchedMethod(kInspectFile, [this](const InspectRequest& request) {
     CheckWorkerPolicy(federation_, request.policy_hash);
     CheckSourcePath(request.path);
     InspectionOptions options = request.options;
     options.scratch_directory = upload_directory_;
-    options.run_isolated_query = [&](const std::string& sql) {
-      ReadSourceInChild(request.path, sql, upload_directory_);
-    };
-    return InspectSourceFile(federation_.tables.at(request.table), request.path, request.csv_format, options);
+    const TableDefinition& table = federation_.tables.at(request.table);
+    return IsCsvFile(request.path) ? InspectSourceFile(table, request.path, request.csv_format, options)
+                                   : ReadSourceInChild(table, request.path, request.csv_format, options);
   });
   expiry_thread_ = std::jthread([this](const std::stop_token& stop_token) {
     while (SleepFor(kUploadRenewalInterval, stop_token)) RemoveExpiredUploads();

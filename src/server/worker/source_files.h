@@ -9,6 +9,7 @@
 
 #include "server/api/user_protocol.h"
 #include "server/api/worker_protocol.h"
+#include "server/worker/watched_calls.h"
 
 namespace tercet {
 
@@ -19,7 +20,8 @@ void CheckWorkerPolicy(const Federation& federation, const std::string& policy_h
 class SourceFileService {
  public:
   // Registers its handlers, and removes the uploads of earlier processes.
-  SourceFileService(Transport& transport, const NodeConfig& config, const Federation& federation);
+  SourceFileService(Transport& transport, WatchedCalls& watched_calls, const NodeConfig& config,
+                    const Federation& federation);
 
  private:
   std::filesystem::path GetUploadDirectory(const std::string& upload_id) const;
