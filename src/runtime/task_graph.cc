@@ -120,12 +120,15 @@ void TaskGraph::AddImports(size_t stage) {
 }
 
 void TaskGraph::AddOutputs() {
+  const Program& program = plan_->program;
   for (size_t query = 0; query < plan_->queries.size(); ++query) {
     if (plan_->queries[query].refusal) continue;
-    const ProgramOutput& output = plan_->program.outputs.at(plan_->queries[query].output);
+    const ProgramOutput& output = program.outputs.at(plan_->queries[query].output);
     stages_.at(output.stage).has_output = true;
     outputs_[query] = {.task = stages_[output.stage].first_task,
-                       .section = AddSectionGroup(output.stage, {output.export_index}, 1)};
+                       .section = AddSectionGroup(output.stage, {output.export_index}, 1),
+                       .share_bytes = EstimateSerializedBytes(
+                           program.operations[program.stages[output.stage].exports[output.export_index]])};
   }
 }
 

@@ -81,6 +81,7 @@ struct StageNode {
 struct OutputLocation {
   TaskIndex task = 0;
   size_t section = 0;
+  uint64_t share_bytes = 0;  // of one party
 };
 
 // Tasks are numbered by stage, then partition, which is a topological order. Immutable.

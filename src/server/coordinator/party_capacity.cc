@@ -18,6 +18,8 @@ constexpr uint64_t kMaxDivisor = 64;
 // Each step compiles the batch again.
 constexpr uint64_t kMinDivisorStep = 4;
 constexpr uint64_t kMaxUncheckedCheckpointBytes = uint64_t{256} << 20;
+// An output travels as one message, with the names and domains of its columns.
+constexpr uint64_t kMaxOutputShareBytes = kMaxPayloadBytes - (uint64_t{24} << 20);
 
 // Returns whether a divisor has changed.
 bool RaiseDivisors(const StageNode& stage, uint64_t memory_limit_bytes, BatchRecord& batch) {
@@ -31,6 +33,12 @@ bool RaiseDivisors(const StageNode& stage, uint64_t memory_limit_bytes, BatchRec
   return raise_divisor(batch.partition_divisor) || divides_sorts;
 }
 
+void RefuseQuery(size_t planned_index, std::string refusal, BatchRecord& batch) {
+  BatchQuery& query = batch.queries[ListPlannedQueries(batch).at(planned_index)];
+  query.refusal = std::move(refusal);
+  query.shared_rows = 0;
+}
+
 // Refuses the query with the most traffic among those whose output stage has `is_eligible` set.
 void RefuseLargestQuery(const TaskGraph& graph, const std::vector<bool>& is_eligible, std::string refusal,
                         BatchRecord& batch) {
@@ -39,9 +47,7 @@ void RefuseLargestQuery(const TaskGraph& graph, const std::vector<bool>& is_elig
     const bool is_candidate = is_eligible[graph.GetStageIndex(output.task)];
     queries.emplace(is_candidate ? graph.GetPlan().queries[query].cost.bytes + 1 : 0, query);
   }
-  BatchQuery& query = batch.queries[ListPlannedQueries(batch).at(queries.rbegin()->second)];
-  query.refusal = std::move(refusal);
-  query.shared_rows = 0;
+  RefuseQuery(queries.rbegin()->second, std::move(refusal), batch);
 }
 
 // By stage: whether it is `source` or depends on it.
@@ -58,8 +64,9 @@ std::vector<bool> MarkDownstreamStages(const TaskGraph& graph, const StageNode& 
 
 }  // namespace
 
-// A worker that is down counts: it is expected back.
+// A worker that is down counts: it is expected back. One that has not reported has no known budget.
 PartyCapacity ComputePartyCapacity(const std::string& party, std::vector<WorkerStatus> workers) {
+  std::erase_if(workers, [](const WorkerStatus& worker) { return worker.memory_budget_bytes == 0; });
   if (workers.empty()) throw EnvironmentError("the computing party " + party + " has no worker");
   if (!std::ranges::all_of(workers, &WorkerStatus::avoids_secret_tasks))
     std::erase_if(workers, std::mem_fn(&WorkerStatus::avoids_secret_tasks));
@@ -75,6 +82,15 @@ PartyCapacity ComputePartyCapacity(const std::string& party, std::vector<WorkerS
 
 bool FitBatchToCapacities(const TaskGraph& graph, const std::vector<PartyCapacity>& capacities,
                           BatchRecord& batch) {
+  for (const auto& [index, output] : graph.GetOutputs()) {
+    if (output.share_bytes <= kMaxOutputShareBytes) continue;
+    RefuseQuery(index,
+                fmt::format("the padded answer needs {} MiB of shares, but at most {} MiB can be released; "
+                            "add a LIMIT, or select fewer or shorter columns",
+                            output.share_bytes >> 20, kMaxOutputShareBytes >> 20),
+                batch);
+    return false;
+  }
   const StageNode& largest_stage = *std::ranges::max_element(graph.GetStages(), {}, &StageNode::memory_bytes);
   const PartyCapacity memory = std::ranges::min(capacities, {}, &PartyCapacity::task_memory_bytes);
   const uint64_t memory_limit_bytes = std::max(memory.task_memory_bytes, kMinTaskMemoryLimit);
