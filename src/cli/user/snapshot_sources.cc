@@ -10,6 +10,7 @@
 
 #include "common/ascii.h"
 #include "common/error.h"
+#include "local/snapshot/source_integrity.h"
 #include "local/snapshot/source_paths.h"
 #include "local/snapshot/source_reader.h"
 #include "local/snapshot/table_columns.h"
@@ -28,12 +29,12 @@ bool HasTableDirectory(const fs::path& directory, const std::string& table) {
        entry.increment(error)) {
     const std::string name = entry->path().filename();
     if (name == table && fs::is_directory(entry->path(), error)) return true;
-    if (error) throw UserError(fmt::format("cannot read {}: {}", entry->path().string(), error.message()));
+    if (error) FailSourceRead(entry->path(), error);
     if (ConvertToLowerCase(name.substr(0, name.find('.'))) == ConvertToLowerCase(table) &&
         (name.size() == table.size() || IsCsvFile(name) || name.ends_with(".parquet")))
       similar_path = entry->path();
   }
-  if (error) throw UserError(fmt::format("cannot read {}: {}", directory.string(), error.message()));
+  if (error) FailSourceRead(directory, error);
   if (!similar_path) return false;
   throw UserError(fmt::format("{} is not read as table {}; move its files into the subdirectory {}",
                               similar_path->string(), table, (directory / table).string()));

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 #include <span>
 
 #include "common/ascii.h"
@@ -51,6 +52,7 @@ class LayoutFinder {
                                   header_line_number_, layout_.field_names.size(), kMaxFieldCount));
     }
     MatchColumns();
+    CheckEarlierHeaders(lines);
     CheckTitle(lines);
     text = data_.text;
     layout_.first_data_line_number = data_.number;
@@ -180,6 +182,31 @@ class LayoutFinder {
     }
   }
 
+  // The first of two concatenated exports may have fewer columns, or another separator.
+  void CheckEarlierHeaders(const std::vector<Line>& lines) const {
+    for (size_t index = 0; index + 1 < lines.size() && lines[index + 1].number < header_line_number_;
+         ++index) {
+      for (const std::string& separator : ListSeparators(file_.csv_format)) {
+        CsvParser parser = MakeCsvParser(file_, separator, lines[index].number);
+        std::string_view text = lines[index].text;
+        std::set<std::string> names;
+        for (const CsvField& field : ParseFields(parser, text)) names.insert(NormalizeName(field.text));
+        const size_t match_count = std::ranges::count_if(layout_.field_names, [&](const std::string& name) {
+          return !name.empty() && names.contains(name);
+        });
+        // A title may be one column's name, but then a blank line usually follows it.
+        const bool is_single_column = match_count == 1 && names.size() == 1 &&
+                                      layout_.column_fields.size() <= 2 &&
+                                      lines[index + 1].number == lines[index].number + 1;
+        if (match_count < 2 && !is_single_column) continue;
+        throw UserError(
+            fmt::format("{}: lines {} and {} are different headers; add each part as a file of its own, or "
+                        "remove the first if it is a title",
+                        file_.path, lines[index].number, header_line_number_));
+      }
+    }
+  }
+
   // Sorting or concatenating files moves rows above the header.
   void CheckTitle(const std::vector<Line>& lines) const {
     uint64_t adjacent_line_number = header_line_number_;  // from there to the header, no line is empty
@@ -201,7 +228,7 @@ class LayoutFinder {
   // The columns that are not text decide. If they are absent or NULL, a title has one value, or a blank line
   // after it.
   bool LooksLikeRow(const std::vector<CsvField>& fields, bool is_adjacent_to_header) const {
-    if (fields.size() < layout_.field_names.size()) return false;
+    if (fields.empty()) return false;
     const auto continues_sentence = [&](const CsvField& field) {
       return !layout_.is_header_padded && !field.is_quoted && field.text.find_first_not_of(' ') == 1;
     };
@@ -211,6 +238,7 @@ class LayoutFinder {
     size_t valid_count = 0;
     size_t invalid_count = 0;
     for (const auto& [column, field] : layout_.column_fields) {
+      if (field >= fields.size()) continue;
       const ColumnDefinition& definition = table_.columns[column];
       const std::string_view text = TrimSpaces(fields[field].text);
       if (text.empty() || text == file_.csv_format.null_text) {
@@ -219,6 +247,7 @@ class LayoutFinder {
         ++(HasSpelling(text, definition.type) ? valid_count : invalid_count);
       }
     }
+    if (fields.size() < layout_.field_names.size()) return valid_count > 1 && invalid_count == 0;
     const size_t value_count = fields.size() - std::ranges::count_if(fields, IsBlankField);
     const bool is_pair = value_count == 2 && !IsBlankField(fields[0]) && !IsBlankField(fields[1]);
     if (is_pair && IsReportDate(fields[0].text, fields[1].text)) return false;

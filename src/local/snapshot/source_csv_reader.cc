@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <optional>
+#include <ranges>
 
 #include "common/ascii.h"
 #include "common/error.h"
@@ -21,9 +22,11 @@ constexpr size_t kMaxRowGroupRows = 122'880;
 constexpr size_t kMaxRowGroupBytes = 16 << 20;
 
 // Whether a row of only separators is skipped. Otherwise it is a row of NULLs.
-bool SkipsEmptyRows(const TableDefinition& table, const CsvFormat& format) {
+bool SkipsEmptyRows(const TableDefinition& table, const CsvFormat& format, const CsvLayout& layout) {
   if (!format.empty_rows.empty()) return format.empty_rows == "skip";
-  return table.owner_column || !std::ranges::all_of(table.columns, &ColumnDefinition::is_nullable);
+  return std::ranges::any_of(std::views::keys(layout.column_fields), [&](size_t column) {
+    return !table.columns[column].is_nullable || (table.owner_column && table.owner_column->column == column);
+  });
 }
 
 bool StartsWithLetter(std::string_view text) {
@@ -54,9 +57,9 @@ class RowWriter {
         checker_(table, file, layout),
         writer_(path, ListRowColumns(layout)),
         is_ignored_(layout.field_names.size(), true),
-        skips_empty_rows_(SkipsEmptyRows(table, format_)),
-        can_be_blank_(std::ranges::all_of(table.columns, [](const ColumnDefinition& column) {
-          return column.is_nullable || column.type.kind == TypeKind::kVarchar;
+        skips_empty_rows_(SkipsEmptyRows(table, format_, layout)),
+        can_be_blank_(std::ranges::all_of(std::views::keys(layout.column_fields), [&](size_t column) {
+          return table.columns[column].is_nullable || table.columns[column].type.kind == TypeKind::kVarchar;
         })) {
     for (const auto& [column, field] : layout.column_fields) is_ignored_[field] = false;
     StartRowGroup();

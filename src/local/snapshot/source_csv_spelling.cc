@@ -45,7 +45,10 @@ Spelling MakeNumberSpelling(const std::string& field, const SqlType& type, char 
                       FormatMatch(text, pattern), text, QuoteString(thousands))};
 }
 
-std::string FormatIsoDate(const std::string& text) {
+std::string FormatIsoDate(const std::string& field) {
+  // DuckDB's cast accepts a time zone only after seconds.
+  const std::string text =
+      fmt::format(R"(regexp_replace({}, '([ T]\d\d?:\d\d)(Z|\+00(:?00)?| UTC)$', '\1'))", field);
   return fmt::format("if({}, TRY_CAST({} AS TIMESTAMP), NULL)",
                      FormatMatch(text, fmt::format("{}{}", kIsoDatePattern, kIsoTimePattern)), text);
 }
@@ -127,7 +130,9 @@ Spelling MakeDateSpelling(const std::string& date_format, const std::string& tim
 }
 
 // A format that starts with the year may order the month and the day differently from ISO 8601.
-bool PermitsIsoDates(const CsvFormat& format) { return !format.date_format.starts_with("%Y"); }
+bool PermitsIsoDates(const CsvFormat& format) {
+  return !format.date_format.starts_with("%Y") || format.date_format == "%Y-%m-%d";
+}
 
 std::vector<Spelling> ListDateSpellings(const std::string& text, const CsvFormat& format) {
   if (!format.date_format.empty()) {

@@ -132,7 +132,11 @@ uint64_t HashDecompressedContent(const std::filesystem::path& path, std::string_
 
 std::string GetFileVersion(const std::filesystem::path& path) {
   struct stat status{};
-  if (stat(path.c_str(), &status) != 0) return "";
+  if (stat(path.c_str(), &status) != 0) {
+    const std::error_code error(errno, std::generic_category());
+    if (NamesTransientError(": " + error.message())) FailSourceRead(path, error);
+    return "";
+  }
   return fmt::format("{} {} {}.{}", status.st_ino, status.st_size, status.st_mtim.tv_sec,
                      status.st_mtim.tv_nsec);
 }

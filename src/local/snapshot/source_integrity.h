@@ -27,6 +27,7 @@ uint64_t HashFileContent(const std::filesystem::path& path, std::string_view pre
 uint64_t HashDecompressedContent(const std::filesystem::path& path, std::string_view prefix);
 
 // Identifies the present content of `path` by its inode, size and modification time. Empty if it is missing.
+// Throws EnvironmentError after a transient error.
 std::string GetFileVersion(const std::filesystem::path& path);
 // Compares two results of GetFileVersion, to the second.
 bool HaveEqualModificationTimes(const std::string& left_version, const std::string& right_version);

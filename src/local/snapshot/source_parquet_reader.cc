@@ -7,7 +7,9 @@
 #include <set>
 
 #include "common/ascii.h"
+#include "common/crypto.h"
 #include "common/error.h"
+#include "local/snapshot/source_arrow_schema.h"
 #include "local/snapshot/source_csv_spelling.h"
 #include "local/snapshot/source_parquet_int96.h"
 #include "local/snapshot/source_paths.h"
@@ -56,8 +58,12 @@ Conversion ConvertValue(const std::string& value, const SqlType& source, const S
   if (source.name == "BLOB" && target == kVarcharType)
     return {fmt::format("decode({})", value), FormatUtf8Check(value)};
   const std::string result = fmt::format("TRY_CAST({} AS {})", value, target.name);
-  if (source == kVarcharType)
-    return {FormatTextCast(value, target), FormatPlainCheck(value, target, {}, ",")};
+  if (source == kVarcharType) {
+    const std::string text = target.kind == TypeKind::kDate
+                                 ? fmt::format(R"(regexp_replace({}, '[ T]00:00:00(\.0+)?$', ''))", value)
+                                 : value;
+    return {FormatTextCast(text, target), FormatPlainCheck(text, target, {}, ",")};
+  }
   if (!(IsNumeric(source) && IsNumeric(target)) &&
       !(IsDateOrAnyTimestamp(source) && IsDateOrAnyTimestamp(target)))
     return {"NULL::" + target.name, "FALSE"};
@@ -65,6 +71,13 @@ Conversion ConvertValue(const std::string& value, const SqlType& source, const S
   if ((source.name == "FLOAT" || source == kDoubleType) && IsIntegerOrDecimal(target)) {
     // Beyond these digits, the exporter may have rounded the value already.
     exactness += fmt::format(" AND abs({}) < 1e{}", value, (source == kDoubleType ? 15 : 6) - target.scale);
+  }
+  if (source.kind == TypeKind::kDecimal && target == kDoubleType) {
+    // At a large scale, DuckDB's casts between these types round several times. Those of texts round once.
+    const std::string nearest = fmt::format("{}::VARCHAR::DOUBLE", value);
+    return {fmt::format("if({}, {}, {})", exactness, result, nearest),
+            fmt::format("if({}, TRUE, {} = {})", exactness, FormatTextCast(nearest + "::VARCHAR", source),
+                        value)};
   }
   return {result, exactness};
 }
@@ -170,10 +183,6 @@ uint64_t ParquetSourceReader::CountRows() const {
   return row_count;
 }
 
-bool ParquetSourceReader::HasDeltaEncoding() const {
-  return HasMetadata("parquet_metadata", "encodings LIKE '%DELTA%'");
-}
-
 std::string ParquetSourceReader::FormatDecodingQuery() const {
   std::vector<std::string> values;
   values.reserve(columns_.size());
@@ -184,6 +193,7 @@ std::string ParquetSourceReader::FormatDecodingQuery() const {
 void ParquetSourceReader::CheckConversions() const {
   CheckDecimalPrecisions();
   CheckTexts();
+  CheckTimeUnits();
   CheckTimeRanges();
   CheckNanoseconds();
   for (size_t index = 0; index < columns_.size(); ++index) {
@@ -226,6 +236,21 @@ void ParquetSourceReader::CheckTexts() const {
   }
 }
 
+void ParquetSourceReader::CheckTimeUnits() const {
+  const RowSet schemas = database_.GetConnection().QueryRows(fmt::format(
+      "SELECT coalesce(hex(try(from_base64(encoded))), '') FROM (SELECT any_value(value)::VARCHAR AS encoded "
+      "FROM parquet_kv_metadata({}) WHERE key = 'ARROW:schema')",
+      QuoteInputPath(file_.path)));
+  const std::set<std::string> names =
+      ListColumnsWithTimeUnits(DecodeHex(std::get<std::string>(schemas.rows[0][0])));
+  for (const SourceColumn& column : columns_) {
+    if (!names.contains(column.name)) continue;
+    RefuseRow(
+        FindRow(file_.path, column, "TRUE"), column,
+        "is a duration or a pandas period, whose unit would be lost; export it as a number, date or text");
+  }
+}
+
 void ParquetSourceReader::CheckTimeRanges() const {
   if (std::ranges::none_of(columns_, IsDateOrAnyTimestamp, &SourceColumn::type)) return;
   const bool may_have_missing_times = HasMetadata("parquet_file_metadata", "created_by LIKE 'fastparquet%'");
@@ -260,6 +285,10 @@ void ParquetSourceReader::CheckNanoseconds() const {
   std::set<size_t> nanosecond_elements;
   std::vector<SourceColumn> columns;
   for (const SourceColumn& column : columns_) {
+    // Only DuckDB means infinity by the extreme values. They are Timestamp.max and Timestamp.min of pandas.
+    if (column.type.name == "TIMESTAMP_NS" &&
+        !HasMetadata("parquet_file_metadata", "created_by LIKE 'DuckDB%'"))
+      RefuseRow(FindRow(file_.path, column, fmt::format("isinf({})", column.sql)), column, kCause);
     if (!IsDateOrAnyTimestamp(column.type) || (!column.is_int96 && !column.has_utc_nanoseconds)) continue;
     columns.push_back(column);
     if (!column.is_int96) nanosecond_elements.insert(column.element);

@@ -18,7 +18,6 @@ class ParquetSourceReader {
 
   // Throws UserError if the counts in the file's footer disagree.
   uint64_t CountRows() const;
-  bool HasDeltaEncoding() const;
   // A query with a small result, which decodes every value of the table's columns.
   std::string FormatDecodingQuery() const;
   // Throws UserError naming the row, the column and the first value that its conversion would change.
@@ -48,6 +47,7 @@ class ParquetSourceReader {
   bool HasMetadata(std::string_view function, std::string_view condition) const;
   void CheckDecimalPrecisions() const;
   void CheckTexts() const;
+  void CheckTimeUnits() const;
   void CheckTimeRanges() const;
   void CheckNanoseconds() const;
 

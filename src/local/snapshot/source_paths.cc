@@ -8,6 +8,7 @@
 
 #include "common/ascii.h"
 #include "common/error.h"
+#include "local/snapshot/source_integrity.h"
 #include "local/snapshot/table_columns.h"
 
 namespace tercet {
@@ -24,16 +25,12 @@ bool IsMarker(const std::string& name) {
                              [&](const char* pattern) { return fnmatch(pattern, name.c_str(), 0) == 0; });
 }
 
-[[noreturn]] void FailRead(const fs::path& path, const std::error_code& error) {
-  throw UserError(fmt::format("cannot read {}: {}", path.string(), error.message()));
-}
-
 // Follows symbolic links. One without a target is an error, because that may be a missing mount.
 fs::file_type GetFileType(const fs::path& path) {
   std::error_code error;
   const fs::file_type type = fs::status(path, error).type();
   if (std::error_code ignored; error && (type != fs::file_type::not_found || fs::is_symlink(path, ignored)))
-    FailRead(path, error);
+    FailSourceRead(path, error);
   return type;
 }
 
@@ -54,7 +51,7 @@ std::vector<std::string> ListNames(const fs::path& directory) {
     }
     if (!IsMarker(name)) names.push_back(name);
   }
-  if (error) FailRead(directory, error);
+  if (error) FailSourceRead(directory, error);
   std::ranges::sort(names);
   return names;
 }

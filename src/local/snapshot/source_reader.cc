@@ -18,6 +18,10 @@ std::string GetFirstLine(const std::string& message) { return message.substr(0, 
 
 std::string DescribeParquetError(const std::string& message, const std::filesystem::path& path) {
   std::string cause = GetFirstLine(message);
+  if (cause.find("Unsupported compression") != std::string::npos ||
+      cause.find("only supported") != std::string::npos)
+    return cause +
+           "\nIf the file is intact, export it with the default encodings and with Snappy, zstd or gzip";
   if (ConvertToLowerCase(path.extension()) == ".parquet") return cause;
   return cause + "\nA CSV file's name must end in .csv, .tsv or .txt, optionally followed by .gz or .zst";
 }

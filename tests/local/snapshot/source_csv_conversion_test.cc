@@ -303,6 +303,30 @@ TEST(CsvConversionTest, KeepsALastRowOfZeroThatHasItsOwnNumber) {
   EXPECT_THAT(ReadCsv(columns, ledger + ",0,\n"), HasSubstr("line 6 looks like a total"));
 }
 
+TEST(CsvConversionTest, ReadsIsoTimestampsUnderTheIsoDateFormat) {
+  EXPECT_EQ(ReadColumn("TIMESTAMP", "2026-12-31T10:11:12\n2026-12-31 10:11+00:00\n0001-01-01",
+                       {.date_format = "%Y-%m-%d"}),
+            "2026-12-31 10:11:12\n2026-12-31 10:11:00\n0001-01-01 00:00:00\n");
+  EXPECT_THAT(ReadColumn("TIMESTAMP", "2026-12-31T10:11+00:30"), HasSubstr("not a valid TIMESTAMP"));
+}
+
+TEST(CsvConversionTest, RefusesANarrowerExportAboveTheHeader) {
+  for (const char* part : {"a,b\nx,y\n", "B;A\nx;y\n\n"})
+    EXPECT_THAT(ReadCsv("a VARCHAR, b VARCHAR, c VARCHAR", part + std::string("a,b,c\nx,y,z\n")),
+                HasSubstr("different headers"))
+        << part;
+  EXPECT_THAT(ReadCsv(kColumns, "id\n7\nid,name\n1,a\n"), HasSubstr("different headers"));
+  EXPECT_THAT(ReadCsv("a INTEGER, b INTEGER, c VARCHAR", "1,10\na,b,c\n2,20,x\n"),
+              HasSubstr("above the header"));
+}
+
+TEST(CsvConversionTest, KeepsARowOfNullsInAPartitionOnRequest) {
+  const std::string columns = "day DATE NOT NULL, a INTEGER";
+  EXPECT_THAT(ReadCsv(columns, "a\n\n1\n", {}, "day=2027-01-08/t.csv"), HasSubstr("--empty-rows"));
+  EXPECT_EQ(ReadCsv(columns, "a\n\n1\n", {.empty_rows = "keep"}, "day=2027-01-08/t.csv"),
+            "2027-01-08|NULL\n2027-01-08|1\n");
+}
+
 TEST(CsvConversionTest, TellsRowsAboveTheHeaderFromATitle) {
   for (const char* title :
        {"Loans,\n", "Loans, 2026\n", "Created,by Ann\n", "Rows:,1\n", "\"Loans\" of 2026\n"})

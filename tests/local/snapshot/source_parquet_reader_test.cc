@@ -97,6 +97,28 @@ class ParquetSourceReaderTest : public testing::Test {
   TaskDatabase database_{directory_.GetPath(), {}};
 };
 
+TEST_F(ParquetSourceReaderTest, ConvertsAWideDecimalToADoubleThatKeepsItsDigits) {
+  for (const char* text : {"1234567.0", "-98765432.21", "0.1"}) {
+    WriteRow(fmt::format("'{}'::DECIMAL(38,18) AS v", text));
+    EXPECT_EQ(ReadValue("DOUBLE"), text);
+  }
+  WriteRow("'1234567.000000000000000001'::DECIMAL(38,18) AS v");
+  EXPECT_THAT(ReadValue("DOUBLE"), HasSubstr("without loss"));
+}
+
+TEST_F(ParquetSourceReaderTest, AcceptsOnlyMidnightInADateText) {
+  WriteRow("1 AS other");
+  EXPECT_EQ(ReadValue("DATE", "v=2026-01-02T00:00:00/part.parquet"), "2026-01-02");
+  EXPECT_THAT(ReadValue("DATE", "v=2026-01-02T00:00:00.5/part.parquet"), HasSubstr("without loss"));
+}
+
+TEST_F(ParquetSourceReaderTest, IgnoresAMalformedArrowSchema) {
+  for (const char* value : {"", "not base64", "/////wgAAAAEAAAA/////w==", "AAAAAAAAAAAAAAAA"}) {
+    WriteRow("7 AS v", fmt::format("FORMAT parquet, KV_METADATA {{'ARROW:schema': '{}'}}", value));
+    EXPECT_EQ(ReadValue("INTEGER"), "7") << value;
+  }
+}
+
 TEST_F(ParquetSourceReaderTest, AcceptsAnotherTypeIfEachValueConvertsExactly) {
   database_.GetConnection().Execute("SET TimeZone = 'Asia/Tokyo'");
   const std::vector<std::array<std::string, 3>> cases = {
