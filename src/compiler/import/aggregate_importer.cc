@@ -91,6 +91,8 @@ ImportedAggregate ImportQuantiles(const Json& json, AggregateCall call) {
   const SqlType type =
       ImportType(is_list ? json.at("return_type").at("type_info").at("child_type") : json.at("return_type"));
   const bool is_descending = HasValue(data, "desc");
+  // NaN is the greatest value, so this is the NaN of a group that has one.
+  const AggregateCall maximum{Function::kMax, {call.arguments.front()}, false, call.filter};
   ExpressionPtr nan_rank;
   if (is_descending) {
     ExpressionPtr& value = call.arguments.front();
@@ -119,9 +121,9 @@ ImportedAggregate ImportQuantiles(const Json& json, AggregateCall call) {
     imported.calls.push_back(
         {{call.function, {nan_rank, call.arguments.back()}, false, call.filter}, rank->type});
     const ExpressionPtr zero = MakeConstant(is_continuous ? SqlValue(0.0) : SqlValue(BigInt(0)), rank->type);
-    results.back() =
-        MakeCase({MakePredicate(Function::kLess, {rank, zero}),
-                  MakeConstant(std::numeric_limits<double>::quiet_NaN(), kDoubleType), results.back()});
+    results.back() = MakeCase({MakePredicate(Function::kLess, {rank, zero}),
+                               MakeColumn(imported.calls.size(), kDoubleType), results.back()});
+    imported.calls.push_back({maximum, kDoubleType});
   }
   if (results.empty()) RefuseConstruct("an empty list of quantiles", "list at least one fraction");
   imported.result = is_list
