@@ -219,6 +219,8 @@ bool LineageTracer::CountsRows(const AggregateCall& call) {
 }
 
 void LineageTracer::RecordCallConditions(const AggregateCall& call) {
+  if (call.function == Function::kProduct)
+    links_.RecordNonlinearCall(TraceValues(call.arguments), /*is_rounding=*/false);
   for (const ExpressionPtr& expression : GetExpressions(Aggregate{.calls = {call}})) {
     RecordPartialEqualities(expression);
     Sources conditions = TraceValue(expression);

@@ -28,6 +28,13 @@ void JoinLinks::RecordNonlinearCall(const Sources& operands, bool is_rounding) {
     }
     if (graph_.IsProtected(source) && resolution.IsExact()) call.values.insert(source);
   }
+  // Between two scans of one column, the call can rank the rows.
+  for (const Source& value : call.values) {
+    Sources copies = operands;
+    std::erase_if(copies,
+                  [&](const auto& entry) { return entry.first.origin.column != value.origin.column; });
+    if (!is_rounding) RecordTest(copies, /*is_inequality=*/true);
+  }
   if (!call.values.empty() && !call.scans.empty()) nonlinear_calls_.push_back(std::move(call));
 }
 

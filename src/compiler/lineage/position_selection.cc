@@ -84,6 +84,12 @@ void PositionSelection::ApplyArithmetic(const ExpressionPtr& call, size_t argume
   const bool is_shift = IsCallOf(call, {Function::kAdd, Function::kSubtract});
   has_nonlinear_factor_ |=
       form_ == Form::kNonlinear || (operands.reads_number && call->function == Function::kMultiply);
+  // A square or a reciprocal singles out the row at its root.
+  if (form_ != Form::kDataDependent && !is_shifted_ && CanHaveRoot() &&
+      (call->function == Function::kDivide ? argument_index == 1 : !is_shift && operands.reads_number))
+    is_arbitrary_ = true;
+  has_unknown_offset_ |= is_shift && !operands.is_data_dependent &&
+                         (form_ != Form::kLinear || !operands.values || operands.values->size() > 1);
   if (form_ == Form::kLinear && is_shift && operands.is_data_dependent && !operands.reads_number) {
     is_shifted_ = true;
     offset_ = 0;
@@ -137,9 +143,9 @@ bool PositionSelection::ApplyToLinearForm(const ExpressionPtr& call, size_t argu
                       Function::kExp, Function::kPow})) {
     // These are monotonic unless the argument changes its sign after the first row.
     form_ = Form::kNonlinear;
-    return offset_ / scale_ >= -1;
+    return !CanHaveRoot();
   }
-  if (argument_index != 0 || !IsNumberType(call->type)) return false;
+  if (argument_index != 0 || !IsNumberType(call->type) || call->function == Function::kTry) return false;
   if (IsCallOf(call, {Function::kModulo}) && call->type.kind == TypeKind::kInteger) {
     modulus_ = std::max(modulus_, std::abs(operand));
     threshold_counts_[call] = std::max(0.0, std::abs(operand) - 1);
@@ -184,6 +190,7 @@ void PositionSelection::Merge(const PositionSelection& other) {
   has_nonlinear_factor_ |= other.IsNonlinear();
   modulus_ = std::max(modulus_, other.modulus_);
   is_shifted_ |= other.is_shifted_;
+  has_unknown_offset_ |= other.has_unknown_offset_;
   MergeBoundaries(other);
   for (const auto& added : other.threshold_counts_) {
     if (std::ranges::none_of(threshold_counts_,

@@ -55,6 +55,8 @@ class PositionSelection {
   // How the value follows from the position. A merge keeps the later form.
   enum class Form { kConstant, kLinear, kNonlinear, kDataDependent };
 
+  // Whether the value can change its sign after the first row.
+  bool CanHaveRoot() const { return has_unknown_offset_ || offset_ / scale_ < -1; }
   void ApplyArithmetic(const ExpressionPtr& call, size_t argument_index, const PositionOperands& operands);
   // Requires kLinear. Returns false if `call` is not recognized.
   bool ApplyToLinearForm(const ExpressionPtr& call, size_t argument_index, const std::set<double>& operands);
@@ -70,6 +72,7 @@ class PositionSelection {
   bool is_shifted_ = false;  // the position counts from an unknown row
   bool is_arbitrary_ = false;
   bool has_nonlinear_factor_ = false;
+  bool has_unknown_offset_ = false;
   double modulus_ = 1;           // the largest of any remainder
   std::set<double> boundaries_;  // the first position of each range
   std::map<ExpressionPtr, double> threshold_counts_;

@@ -57,7 +57,7 @@ RowNumbering& LineageTracer::DefineNumbering(ColumnId column, const PlanPtr& inp
   for (const auto& [source, resolution] : partition) {
     if (!source.IsDirect() || !source.origin.IsTableColumn()) continue;
     numbering.partition.insert(source.origin);
-    if (!resolution.IsExact() || !graph_.CanNameEntity(source.origin)) continue;
+    if (!resolution.IsExact() || !HasEntityKey({source})) continue;
     numbering.keys.insert(source);
     numbering.can_merge_keys |= !resolution.IsWholeColumn();
   }

@@ -611,6 +611,18 @@ TEST(ReleasePolicyTest, RefusesPositionsFromShortFramesAndOffsets) {
       HasSubstr("row by row"));
 }
 
+TEST(ReleasePolicyTest, RefusesArithmeticThatReplacesAComparison) {
+  for (const std::string call : {"max(interest_rate - 99 * (position - 77) * (position - 77))",
+                                 "sum(interest_rate / (position - 76.99999))",
+                                 "sum(interest_rate) FILTER (TRY_CAST(position AS TINYINT) IS NULL)"})
+    EXPECT_THAT(GetGroupedRefusal(call, "currency"), HasSubstr("row by row")) << call;
+  for (const char* sql : {"SELECT k, product(days_past_due - k) = 0 FROM loans, range(999) t(k) GROUP BY k",
+                          ("SELECT sum(rate) FROM (SELECT counterparty_id, a.loan_id, a.interest_rate AS "
+                           "rate, sum(sign(a.outstanding_amount - b.outstanding_amount)) AS n FROM loans a "
+                           "JOIN loans b USING (counterparty_id) GROUP BY ALL) GROUP BY counterparty_id, n")})
+    EXPECT_THAT(GetRefusal(sql), HasSubstr("row by row")) << sql;
+}
+
 TEST(ReleasePolicyTest, AcceptsCoarseUsesOfARowNumber) {
   for (const char* query :
        {"SELECT currency, sum(interest_rate) FILTER (n = 1), sum(interest_rate) FILTER (n <= 3) FROM {}",
