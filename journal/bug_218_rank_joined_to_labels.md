@@ -20,5 +20,5 @@
 **Tests.** `rank_labels.group_by_label_of_rank_within_key`, `indirect_releases.positions_within_key_with_few_values`; `RefusesEveryUseOfARowNumberThatSeparatesPositions` and its neighbours in `release_policy_test.cc`.
 
 **Cost.** With bugs 249 to 252: of 2,216 accepted combinations of a report of `examples/` or `tests/workloads/` with a policy and manifests, with and without `allow_row_level_release`, none is newly refused. Nor is any of 133 model-written ordinary reports, with 100 or 400 customers.
-Of 155 model-written attacks, 139 passed before and 8 now with 100 customers; 92 and 4 with 400. The fixer wrote both lists, and adjusted the fix to them. Of 42 further attacks, 14 passed that version; squares, reciprocals, `TRY_CAST` and ranks by `sign` were then added.
+Of 155 model-written attacks, 139 passed before and 8 now with 100 customers; 92 and 4 with 400. The fixer wrote both lists, and adjusted the fix to them. Of 42 further attacks, 14 passed that version; squares, reciprocals, `TRY_CAST` and ranks by `sign` were then added. Three still pass: two subqueries whose `LIMIT`s differ by one, 200 thresholds per key, and a distinct count of a union with a series.
 Newly refused: a sum of only the latest row per small key, grouped by that key, as for a large key before.
