@@ -260,11 +260,13 @@ bool IsCaSuperseded(const Organization& preferred, const Organization& other) {
 Organization MergeOrganizations(Organization preferred, const Organization& other) {
   const bool is_superseded = IsCaSuperseded(preferred, other);
   if (is_superseded || preferred.ca_certificate.empty()) preferred.ca_certificate = other.ca_certificate;
-  if ((is_superseded && !other.coordinator_address.empty()) || preferred.coordinator_address.empty())
+  if ((is_superseded && !other.coordinator_address.empty()) || preferred.coordinator_address.empty() ||
+      other.former_addresses.contains(preferred.coordinator_address))
     preferred.coordinator_address = other.coordinator_address;
   for (const std::string& certificate : other.retired_ca_certificates)
     RetireCertificate(preferred, certificate);
   preferred.revoked_certificates.insert(other.revoked_certificates.begin(), other.revoked_certificates.end());
+  preferred.former_addresses.insert(other.former_addresses.begin(), other.former_addresses.end());
   return preferred;
 }
 

@@ -21,6 +21,7 @@ struct Organization {
   // Earlier CAs. They verify old log entries, and authenticate nobody.
   std::vector<std::string> retired_ca_certificates;
   std::set<std::string> revoked_certificates;  // the SHA-256 of each, in hexadecimal
+  std::set<std::string> former_addresses;      // that it had before it left and joined again; only in the log
 
   bool operator==(const Organization&) const = default;
 };
@@ -30,7 +31,8 @@ bool IsSameCertificate(const std::string& left, const std::string& right);
 // Whether the retired CAs of `preferred` and `other` include the CA of `preferred`, and not that of `other`.
 bool IsCaSuperseded(const Organization& preferred, const Organization& other);
 // Combines two descriptions of one organization. Every revocation and retired CA of either holds. The address
-// and the CA are those of `preferred`, unless it lacks them or IsCaSuperseded.
+// and the CA are those of `preferred`, unless it lacks them or IsCaSuperseded. Nor does an
+// address hold that is a former one of `other`.
 Organization MergeOrganizations(Organization preferred, const Organization& other);
 
 struct ColumnReference {

@@ -46,6 +46,13 @@ CredentialFiles GetCredentialFiles(const fs::path& directory, const std::string&
   return {.certificate = directory / (name + ".crt"), .private_key = directory / (name + ".key")};
 }
 
+// The original may be moved to its node or user.
+void ArchiveCertificate(const fs::path& directory, const std::string& name) {
+  const std::string certificate = ReadFile(GetCredentialFiles(directory, name).certificate);
+  const fs::path path = directory / "renewed" / name / (ComputeCertificateFingerprint(certificate) + ".crt");
+  if (!fs::exists(path)) WriteFileAtomically(path, certificate);
+}
+
 }  // namespace
 
 std::string GetWorkerName(size_t worker_index) { return fmt::format("worker{}", worker_index + 1); }
@@ -115,6 +122,9 @@ void CheckExistingCredentials(const fs::path& directory, const Peer& expected_pe
 
 void CheckRevocable(const fs::path& directory, const std::string& name) {
   const fs::path path = GetCredentialFiles(directory, name).certificate;
+  if (!fs::exists(path) &&
+      std::ranges::count(GetSystemFileSystem().ListDirectory(directory / "renewed"), name) > 0)
+    return;
   if (name == "ca" || !fs::exists(path)) {
     throw UserError(fmt::format("invalid --revoke '{}': {} is not the certificate of a node or user", name,
                                 path.string()));
@@ -161,6 +171,7 @@ CredentialFiles OrganizationDirectory::IssueMissingCredentials(Role role, const 
     SaveCredentials(IssueCredentials(authority_, role, name, host), files);
   }
   CheckExistingCredentials(directory_, {organization_, role, name});
+  ArchiveCertificate(directory_, name);
   return {.certificate = files.certificate.filename(), .private_key = files.private_key.filename()};
 }
 
@@ -169,19 +180,17 @@ void OrganizationDirectory::RemoveCredentialsToRenew(const std::string& name, bo
   if (!fs::exists(files.certificate)) return;
   const std::string certificate = ReadFile(files.certificate);
   if (!is_forced && !IsRenewalDue(certificate)) return;
-  WriteFileAtomically(directory_ / "renewed" / name / (ComputeCertificateFingerprint(certificate) + ".crt"),
-                      certificate);
+  ArchiveCertificate(directory_, name);
   fs::remove(files.certificate);
 }
 
 void OrganizationDirectory::RevokeCredentials(const std::string& name) const {
+  const CredentialFiles files = GetCredentialFiles(directory_, name);
+  if (fs::exists(files.certificate)) ArchiveCertificate(directory_, name);
   for (const std::string& file_name : GetSystemFileSystem().ListDirectory(directory_ / "renewed" / name))
     WriteFileAtomically(directory_ / "revoked" / file_name,
                         ReadFile(directory_ / "renewed" / name / file_name));
-  const CredentialFiles files = GetCredentialFiles(directory_, name);
-  const std::string certificate = ReadFile(files.certificate);
-  WriteFileAtomically(directory_ / "revoked" / (ComputeCertificateFingerprint(certificate) + ".crt"),
-                      certificate);
+  fs::remove_all(directory_ / "renewed" / name);
   fs::remove(files.certificate);
   fs::remove(files.private_key);
 }
@@ -189,15 +198,17 @@ void OrganizationDirectory::RevokeCredentials(const std::string& name) const {
 std::string OrganizationDirectory::WriteMemberFile() const {
   std::string text = fmt::format("[organizations.{}]\naddress = \"{}\"\nca_certificate = \"\"\"\n{}\"\"\"\n",
                                  organization_, coordinator_address_, authority_.certificate);
-  std::string fingerprints;
-  for (const std::string& name : GetSystemFileSystem().ListDirectory(directory_ / "revoked")) {
-    if (!name.ends_with(".crt")) continue;
-    fingerprints +=
-        fmt::format("  \"{}\",\n", ComputeCertificateFingerprint(ReadFile(directory_ / "revoked" / name)));
-  }
-  if (!fingerprints.empty()) text += fmt::format("revoked_certificates = [\n{}]\n", fingerprints);
   Organization history{.ca_certificate = authority_.certificate};
   AddFormerCertificates(history, LoadMemberFile(directory_, organization_));
+  for (const std::string& name : GetSystemFileSystem().ListDirectory(directory_ / "revoked")) {
+    if (!name.ends_with(".crt")) continue;
+    history.revoked_certificates.insert(
+        ComputeCertificateFingerprint(ReadFile(directory_ / "revoked" / name)));
+  }
+  std::string fingerprints;
+  for (const std::string& fingerprint : history.revoked_certificates)
+    fingerprints += fmt::format("  \"{}\",\n", fingerprint);
+  if (!fingerprints.empty()) text += fmt::format("revoked_certificates = [\n{}]\n", fingerprints);
   std::string certificates;
   for (const std::string& certificate : history.retired_ca_certificates)
     certificates += fmt::format("\"\"\"\n{}\"\"\",\n", certificate);

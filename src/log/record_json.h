@@ -55,8 +55,23 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TerminationRecord, batch_id, queries, failure
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OverflowRecord, batch_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReceiptRecord, batch_id, query)
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Organization, name, coordinator_address, ca_certificate,
-                                   retired_ca_certificates, revoked_certificates)
+// `former_addresses` is omitted if empty, since the ID of a policy change covers this text.
+inline void to_json(nlohmann::json& json, const Organization& organization) {
+  json = {{"name", organization.name},
+          {"coordinator_address", organization.coordinator_address},
+          {"ca_certificate", organization.ca_certificate},
+          {"retired_ca_certificates", organization.retired_ca_certificates},
+          {"revoked_certificates", organization.revoked_certificates}};
+  if (!organization.former_addresses.empty()) json["former_addresses"] = organization.former_addresses;
+}
+inline void from_json(const nlohmann::json& json, Organization& organization) {
+  organization = {json.at("name"),
+                  json.at("coordinator_address"),
+                  json.at("ca_certificate"),
+                  json.at("retired_ca_certificates"),
+                  json.at("revoked_certificates"),
+                  json.value("former_addresses", std::set<std::string>())};
+}
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PolicyDocument, policy_hash, policy_text, schema_sql, organizations)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PolicyRecord, change_id, previous_hash, document, voters,
                                                 base_index, leaving_organizations)

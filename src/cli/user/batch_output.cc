@@ -275,8 +275,12 @@ bool WriteBatchAnswers(Client& client, const BatchStatus& status, std::vector<st
   if (options.output_directory.empty() && answer_count > 0)
     std::cerr << FormatProvenanceLine(status) << '\n' << FormatInputDates(status);
   if (!options.output_directory.empty() && answer_count > 0) {
-    WriteFileAtomically(GetProvenancePath(options, status.batch_id),
-                        FormatJson(MakeProvenance(status, texts)));
+    // The ID that the user chose, also if another organization had taken it.
+    const bool is_own = status.batch_id.ends_with("@" + client.GetOrganization());
+    WriteFileAtomically(
+        GetProvenancePath(options,
+                          is_own ? status.batch_id.substr(0, status.batch_id.find('@')) : status.batch_id),
+        FormatJson(MakeProvenance(status, texts)));
   }
   return answer_count == query_names.size();
 }

@@ -1,5 +1,6 @@
 #include "server/api/node_report.h"
 
+#include "server/api/link_probe.h"
 #include "server/api/worker_protocol.h"
 
 namespace tercet {
@@ -22,6 +23,7 @@ void ServeNodeDescription(Transport& transport, const Federation& federation,
                                IsDiskAlmostFull(state_directory),
                                IsRenewalDue(certificate) ? GetCertificateExpiry(certificate) : 0};
       });
+  ServeLinkProbes(transport);
   ServeMethod(transport, kGetLedgerState, [&transport](const std::string& known_line) {
     return transport.GetEgressLedger().GetState(known_line);
   });

@@ -12,17 +12,25 @@ namespace {
 static_assert(kMaxTotalLargeBatchCount + kMaxTotalSmallBatchCount <= kMaxActiveBatchCount);
 
 constexpr uint64_t kMaxSmallSharedRows = 1'000'000;
+// 100 percent are 3/4 of the free disk space, so 130 still fit.
+constexpr uint64_t kReserveDiskPercent = 30;
 
 // What a batch needs besides the computing parties.
 struct BatchNeeds {
   std::string policy_hash;
   std::set<std::string> owners;
   bool is_small = false;
+  uint64_t disk_percent = 0;
+
+  // Whether a stall of `earlier` stalls this batch too.
+  bool Includes(const BatchNeeds& earlier) const {
+    return earlier.policy_hash == policy_hash && std::ranges::includes(owners, earlier.owners);
+  }
 };
 
 BatchNeeds GetNeeds(const BatchRecord& batch, const Federation& federation,
                     const std::set<uint64_t>& large_public_versions) {
-  BatchNeeds needs{batch.policy_hash};
+  BatchNeeds needs{.policy_hash = batch.policy_hash, .disk_percent = batch.disk_percent};
   uint64_t shared_rows = 0;
   for (const BatchQuery& query : batch.queries) {
     if (query.refusal) continue;
@@ -61,15 +69,23 @@ std::vector<size_t> ListQueuePositions(const std::vector<const BatchRecord*>& ba
   std::vector<size_t> positions;
   std::vector<BatchNeeds> running;
   uint64_t disk_percent = 0;  // with the waiting batches, so that no later batch takes their room
+  uint64_t reserve_percent = 0;
+  std::vector<BatchNeeds> disk_users;
   for (const BatchRecord* batch : batches) {
     BatchNeeds needs = GetNeeds(*batch, federation, large_public_versions);
     const size_t blocking_count = std::ranges::count_if(running, [&](const BatchNeeds& earlier) {
-      return earlier.is_small == needs.is_small && earlier.policy_hash == needs.policy_hash &&
-             std::ranges::includes(needs.owners, earlier.owners);
+      return earlier.is_small == needs.is_small && needs.Includes(earlier);
     });
     const size_t total_count = std::ranges::count(running, needs.is_small, &BatchNeeds::is_small);
     disk_percent += batch->disk_percent;
-    const bool has_disk_space = batch->disk_percent == 0 || disk_percent <= 100;
+    if (batch->disk_percent > 0) disk_users.push_back(needs);
+    uint64_t related_percent = 0;
+    for (const BatchNeeds& user : disk_users) related_percent += needs.Includes(user) ? user.disk_percent : 0;
+    const bool needs_reserve = batch->disk_percent > 0 && disk_percent > 100;
+    const bool has_disk_space =
+        !needs_reserve ||
+        (related_percent <= 100 && reserve_percent + batch->disk_percent <= kReserveDiskPercent);
+    if (needs_reserve && has_disk_space) reserve_percent += batch->disk_percent;
     const bool is_below_count_limits =
         needs.is_small
             ? blocking_count < kMaxRunningSmallBatchCount && total_count < kMaxTotalSmallBatchCount

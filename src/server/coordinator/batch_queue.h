@@ -4,6 +4,7 @@
 // other owners' or publishers' segments than it does. Batches that wait for an absent owner therefore block
 // no batch without that owner. Small batches, of a few queries on few shared rows, have a queue of their own.
 // The one exception is the disk: a batch waits until its checkpoints fit beside those of all earlier batches.
+// If only those of other owners are in its way, it may use a share of the disk that the limit leaves free.
 #pragma once
 
 #include <vector>

@@ -8,6 +8,7 @@
 #include "common/threads.h"
 #include "server/api/node_report.h"
 #include "server/coordinator/release_history.h"
+#include "server/coordinator/worker_links.h"
 
 namespace tercet {
 namespace {
@@ -230,6 +231,8 @@ std::vector<Diagnosis> DiagnoseOrganization(const CoordinatorContext& context, S
   RunInParallel(nodes.size(), [&](size_t node) {
     diagnoses[first_index + node] = DiagnoseNode(context, nodes[node].first, nodes[node].second);
   });
+  if (std::ranges::all_of(std::span(diagnoses).subspan(first_index), &Diagnosis::is_healthy))
+    std::ranges::move(DiagnoseWorkerLinks(context), std::back_inserter(diagnoses));
 
   if (!context.log.IsReady()) return diagnoses;
   diagnoses.push_back(RunCheck(

@@ -200,10 +200,16 @@ std::optional<PolicyDocument> PolicyService::FindSuccessor(const std::string& po
 
 std::map<std::string, Organization> PolicyService::ListFormerMembers() const {
   std::map<std::string, Organization> members;
+  const auto add_member = [&](const Organization& organization) {
+    Organization& member =
+        members.try_emplace(organization.name, Organization{organization.name}).first->second;
+    AddFormerCertificates(member, organization);
+    if (!organization.coordinator_address.empty())
+      member.former_addresses.insert(organization.coordinator_address);
+  };
   const auto add_members = [&](const PolicyDocument& document) {
     for (const auto& [name, organization] : document.organizations) {
-      if (running_.organizations.contains(name)) continue;
-      AddFormerCertificates(members.try_emplace(name, Organization{name}).first->second, organization);
+      if (!running_.organizations.contains(name)) add_member(organization);
     }
   };
   add_members(source_.file_policy);
@@ -211,8 +217,8 @@ std::map<std::string, Organization> PolicyService::ListFormerMembers() const {
     for (const PolicyAdoption& adoption : state.GetPolicyChanges().ListAdoptions(context_.organization))
       add_members(adoption.vote.document);
   });
-  for (auto& [name, organization] : members)
-    AddFormerCertificates(organization, LoadMemberFile(source_.file->GetDirectory(), name));
+  for (const auto& [name, organization] : members)
+    add_member(LoadMemberFile(source_.file->GetDirectory(), name));
   return members;
 }
 
@@ -238,6 +244,7 @@ PolicyRecord PolicyService::MakeRecord(const PolicyDocument& document) const {
     // Each voter adds the CAs under which it knew a returning organization, so they are no part of the ID.
     Organization current_keys = organization;
     current_keys.retired_ca_certificates.clear();
+    current_keys.former_addresses.clear();
     text += nlohmann::json(current_keys).dump();
   }
   for (const auto& [name, organization] : current.organizations) {
@@ -342,8 +349,11 @@ PolicyChangeInfo PolicyService::VoteForChange(const PolicyVote& vote) const {
         fmt::format("{} leaves with this change, which does not need its vote", context_.organization));
   record.base_index = base_index;
   for (const auto& [name, former] : ListFormerMembers()) {
-    if (record.document.organizations.contains(name))
-      AddFormerCertificates(record.document.organizations.at(name), former);
+    if (!record.document.organizations.contains(name)) continue;
+    Organization& organization = record.document.organizations.at(name);
+    AddFormerCertificates(organization, former);
+    organization.former_addresses = former.former_addresses;
+    organization.former_addresses.erase(organization.coordinator_address);
   }
   PolicyChangeInfo info = DescribeChange(record);
   if (vote.is_dry_run) return info;

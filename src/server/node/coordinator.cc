@@ -26,6 +26,7 @@
 #include "server/coordinator/snapshot_import.h"
 #include "server/coordinator/snapshot_pruning.h"
 #include "server/coordinator/source_discovery.h"
+#include "server/coordinator/worker_links.h"
 #include "server/monitoring/coordinator_monitor.h"
 #include "server/node/service_loops.h"
 #include "server/postgres/server.h"
@@ -136,6 +137,7 @@ class Coordinator : public Node {
       });
     }
     ServeBatchAnnouncements(context_);
+    ServeWorkerAddresses(context_);
     ServeMethod(transport_, kGetPartyCapacity, [this](NoBody) {
       std::this_thread::sleep_until(worker_discovery_end_);
       return ComputePartyCapacity(context_.organization, replicas_.GetWorkers().ListKnownWorkers());

@@ -23,7 +23,10 @@ std::string SerializePolicy(const PolicyDocument& document) {
 bool NeedsRestart(const Federation& federation, const PolicyDocument& document) {
   return federation.policy_hash != document.policy_hash ||
          std::ranges::any_of(document.organizations, [&](const auto& entry) {
-           return IsCaSuperseded(federation.organizations.at(entry.first), entry.second);
+           const Organization& running = federation.organizations.at(entry.first);
+           return IsCaSuperseded(running, entry.second) ||
+                  MergeOrganizations(running, entry.second).coordinator_address !=
+                      running.coordinator_address;
          });
 }
 

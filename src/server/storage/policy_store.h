@@ -22,7 +22,8 @@ struct PolicySource {
   std::function<void(const PolicyDocument&)> request_restart;
 };
 
-// Whether a node that runs `federation` must restart to run `document`: it has another policy, or a later CA.
+// Whether a node that runs `federation` must restart to run `document`: it has another policy, or a later CA
+// or address.
 bool NeedsRestart(const Federation& federation, const PolicyDocument& document);
 
 // Thread-safe. A value that cannot be read counts as missing, since other nodes have it too.

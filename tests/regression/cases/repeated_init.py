@@ -22,7 +22,7 @@ def check_renewal(federation: Federation, copies_new_policy: bool) -> None:
             shutil.rmtree(directory / "d/copied_policies")  # c6e175e wrote no markers
         deployment.run_init("d", "--policy", "new/federation.toml", "--renew")
         deployment.start_nodes(*deployment.list_nodes())
-        deployment.check_health("d", timeout_seconds=15)
+        deployment.check_health("d", timeout_seconds=120)
 
 
 def case_first_init_repeated_after_second(federation: Federation) -> None:

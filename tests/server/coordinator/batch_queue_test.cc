@@ -75,6 +75,15 @@ TEST_F(BatchQueueTest, BatchWaitsUntilItsCheckpointsFitBesideThoseOfEarlierBatch
   EXPECT_THAT(ListQueuePositions({&medium, &large, &medium}, federation_), ElementsAre(0, 0, 0));
 }
 
+TEST_F(BatchQueueTest, BatchesOfOtherOwnersLeaveAReserveOfTheDisk) {
+  const BatchRecord of_west{.queries = {{.tables = {"of_west"}}}, .disk_percent = 95};
+  const BatchRecord of_both{.queries = {{.tables = {"of_both"}}}, .disk_percent = 10};
+  const BatchRecord of_party{.queries = {{.tables = {"of_party"}}}, .disk_percent = 15};
+  EXPECT_THAT(
+      ListQueuePositions({&of_west, &of_west, &of_both, &of_party, &of_party, &of_party}, federation_),
+      ElementsAre(0, 1, 2, 0, 0, 5));
+}
+
 TEST(StalledBatchesTest, BatchWithoutTheAbsentOwnerFinishes) {
   TestDeployment deployment;
   deployment.AddDefaultSnapshots();
