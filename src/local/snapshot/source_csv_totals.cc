@@ -19,6 +19,9 @@ constexpr std::string_view kLikelyLabel =
     R"((?im)^[\pZ*]*(total[se]?|totaal|sum|sum+[ae]|somme|(ins)?gesamt)[\pZ:*.]*$)";
 constexpr std::string_view kPossibleLabel =
     R"((?im)(^|[\pZ*-])(sub|eind|gesamt|zwischen|end)?(total[se]?|totaal|sum|sum+[ae]|somme|(ins)?gesamt|ergebnis|all)($|[\pZ:*.]))";
+constexpr std::string_view kLabelFragment = R"((?i)tota+l|\bsum|gesamt)";
+// Further summaries and notes may follow a total.
+constexpr uint64_t kMaxFooterRows = 8;
 // With fewer, the last of some numbers is too often their sum by chance.
 constexpr uint64_t kMinRowsOfUnlabeledTotal = 4;
 // Of a total from the sum.
@@ -63,6 +66,12 @@ class TotalFinder {
 
   TotalRow FindTotalRow() {
     if (row_count_ == 0) return {};
+    const TotalRow total = FindTotalOfAllRows();
+    return total.number != 0 ? total : TotalRow{FindTotalInFooter()};
+  }
+
+ private:
+  TotalRow FindTotalOfAllRows() {
     DescribeLastRow();
     const bool is_unlabeled_candidate = !has_label_ && row_count_ >= kMinRowsOfUnlabeledTotal;
     if (!is_unlabeled_candidate &&
@@ -89,7 +98,41 @@ class TotalFinder {
     return {number == 0 && has_likely_label_ && format_.total_row == "skip" ? row_count_ : number};
   }
 
- private:
+  // Of the last rows, one that is the exact sum of the rows above it, and that either is the first to leave a
+  // column empty or has a word such as Total. Zero if there is none.
+  uint64_t FindTotalInFooter() const {
+    std::vector<std::string> positions = {fmt::format("min(if({} AND position + {} > {}, position, NULL))",
+                                                      FormatMatch(kLabelFragment), kMaxFooterRows,
+                                                      row_count_)};
+    for (const size_t column : std::views::keys(layout_.column_fields))
+      positions.push_back(fmt::format("min(if({} IS NULL, position, NULL))", GetPositionalName(column)));
+    for (const SqlRow& row :
+         QueryRows(fmt::format("SELECT DISTINCT position FROM (SELECT unnest([{}]) AS position FROM {}) "
+                               "WHERE position > 2 AND position + {} > {} ORDER BY 1",
+                               JoinSql(positions), rows_, kMaxFooterRows, row_count_))) {
+      const uint64_t position = std::get<BigInt>(row[0]).get_ui();
+      for (const size_t column : std::views::keys(layout_.column_fields)) {
+        if (IsNumberType(table_.columns[column].type) && IsSumOfRowsAbove(column, position)) return position;
+      }
+    }
+    return 0;
+  }
+
+  // A sum of few or small integers is too often met by chance.
+  bool IsSumOfRowsAbove(size_t column, uint64_t position) const {
+    return std::ranges::any_of(
+        ListSpellings(GetPositionalName(column), kDoubleType, format_), [&](const Spelling& spelling) {
+          return !QueryRows(
+                      fmt::format(
+                          "SELECT max(if(position = {0}, number, NULL)) AS total FROM (SELECT position, "
+                          "TRY_CAST({1} AS DOUBLE) AS number FROM {2} WHERE position <= {0}) HAVING "
+                          "isfinite(total) AND abs(sum(number) - 2 * total) <= 1e-9 * abs(total) AND "
+                          "count(nullif(number, 0)) >= {3} AND (abs(total) >= 100 OR total <> round(total))",
+                          position, spelling.canonical_text, rows_, kMinRowsOfUnlabeledTotal))
+                      .empty();
+        });
+  }
+
   std::vector<SqlRow> QueryRows(const std::string& sql) const {
     return database_.GetConnection().QueryRows(sql).rows;
   }

@@ -117,24 +117,27 @@ std::vector<ParquetSourceReader::SourceColumn> ParquetSourceReader::ListFileColu
   const RowSet elements = database_.GetConnection().QueryRows(fmt::format(
       "SELECT name, greatest(num_children, 0), coalesce(if(type LIKE '%BYTE_ARRAY', precision, 0), 0), type "
       "= "
-      "'INT96', regexp_matches(logical_type, 'isAdjustedToUTC=1.*NANOS=Nano') FROM parquet_schema({})",
+      "'INT96', regexp_matches(logical_type, '(TimeType|isAdjustedToUTC=1).*NANOS=Nano') FROM "
+      "parquet_schema({})",
       QuoteInputPath(file_.path)));
   std::vector<SourceColumn> columns;
   uint64_t nested_element_count = 0;  // of the last column, and not yet visited
-  for (size_t index = 1; index < elements.rows.size() && columns.size() < descriptions.rows.size(); ++index) {
+  for (size_t index = 1; index < elements.rows.size(); ++index) {
     const SqlRow& element = elements.rows[index];
     if (nested_element_count > 0) {
       --nested_element_count;
     } else {
+      if (columns.size() == descriptions.rows.size()) break;
       const SqlRow& description = descriptions.rows[columns.size()];
       columns.push_back({.name = std::get<std::string>(element[0]),
                          .sql = "file." + QuoteIdentifier(std::get<std::string>(description[0])),
                          .type = ParseType(std::get<std::string>(description[1])),
-                         .element = index,
-                         .precision = static_cast<int>(std::get<BigInt>(element[2]).get_si()),
-                         .is_int96 = element[3] == SqlValue(BigInt(1)),
-                         .has_utc_nanoseconds = element[4] == SqlValue(BigInt(1))});
+                         .element = index});
     }
+    SourceColumn& column = columns.back();
+    column.precision = std::max(column.precision, static_cast<int>(std::get<BigInt>(element[2]).get_si()));
+    column.is_int96 |= element[3] == SqlValue(BigInt(1)) && column.type.name.starts_with("TIMESTAMP");
+    if (element[4] == SqlValue(BigInt(1))) column.nanosecond_elements.insert(index);
     nested_element_count += std::get<BigInt>(element[1]).get_ui();
   }
   return columns;
@@ -217,7 +220,7 @@ void ParquetSourceReader::CheckConversions() const {
 // DuckDB reads a wider DECIMAL as a DOUBLE, which version 1.5.1 multiplies by a power of 256 for most widths.
 void ParquetSourceReader::CheckDecimalPrecisions() const {
   for (const SourceColumn& column : columns_) {
-    if (column.type != kDoubleType || column.precision == 0) continue;
+    if (column.precision <= 38) continue;
     throw UserError(fmt::format(
         "{}: column {} is a DECIMAL of {} digits, which cannot be read exactly; export it with at most 38",
         file_.path, column.name, column.precision));
@@ -289,9 +292,9 @@ void ParquetSourceReader::CheckNanoseconds() const {
     if (column.type.name == "TIMESTAMP_NS" &&
         !HasMetadata("parquet_file_metadata", "created_by LIKE 'DuckDB%'"))
       RefuseRow(FindRow(file_.path, column, fmt::format("isinf({})", column.sql)), column, kCause);
-    if (!IsDateOrAnyTimestamp(column.type) || (!column.is_int96 && !column.has_utc_nanoseconds)) continue;
+    if (!column.is_int96 && column.nanosecond_elements.empty()) continue;
     columns.push_back(column);
-    if (!column.is_int96) nanosecond_elements.insert(column.element);
+    nanosecond_elements.insert(column.nanosecond_elements.begin(), column.nanosecond_elements.end());
   }
   if (columns.empty()) return;
   const std::filesystem::path copy_path = database_.MakeTemporaryPath();
@@ -299,6 +302,14 @@ void ParquetSourceReader::CheckNanoseconds() const {
   for (const SourceColumn& column : columns) {
     if (column.is_int96) {
       RefuseRow(FindInt96WithNanoseconds(copy_path, column), column, kCause);
+      continue;
+    }
+    if (!IsDateOrAnyTimestamp(column.type)) {
+      const std::string condition =
+          fmt::format(R"(regexp_matches({}::VARCHAR, ':\d\d\.\d{{6}}0*[1-9]'))", column.sql);
+      // As a TIME_NS, the value keeps them.
+      if (FindRow(file_.path, column, condition) == 0)
+        RefuseRow(FindRow(copy_path, column, condition), column, kCause);
       continue;
     }
     const uint64_t row_number =
@@ -313,13 +324,14 @@ void ParquetSourceReader::CheckNanoseconds() const {
 uint64_t ParquetSourceReader::FindInt96WithNanoseconds(const std::filesystem::path& copy_path,
                                                        const SourceColumn& column) const {
   ResultStream stream = database_.GetConnection().StreamQuery(
-      fmt::format("SELECT hex({}) FROM {} AS file", column.sql, FormatReaderCall(copy_path)));
-  uint64_t row_number = 0;
+      fmt::format("SELECT hex(unnest([value], recursive := true)), position FROM (SELECT {} AS value, "
+                  "row_number() OVER () AS position FROM {} AS file)",
+                  column.sql, FormatReaderCall(copy_path)));
   while (const std::optional<ResultBatch> batch = stream.ReadBatch()) {
     const ResultColumn& values = batch->GetColumn(0);
     for (size_t index = 0; index < batch->GetRowCount(); ++index) {
-      ++row_number;
-      if (!values.IsNull(index) && !IsWholeMicrosecond(values.GetString(index))) return row_number;
+      if (!values.IsNull(index) && !IsWholeMicrosecond(values.GetString(index)))
+        return static_cast<uint64_t>(batch->GetColumn(1).GetInteger(index));
     }
   }
   return 0;

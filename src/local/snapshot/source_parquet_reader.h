@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -31,9 +32,9 @@ class ParquetSourceReader {
     std::string sql;
     SqlType type;        // as DuckDB reads it
     size_t element = 0;  // its index in the file's schema; zero for a partition value
-    int precision = 0;   // of a DECIMAL that is stored as bytes
+    int precision = 0;   // of its widest DECIMAL that is stored as bytes
     bool is_int96 = false;
-    bool has_utc_nanoseconds = false;
+    std::set<size_t> nanosecond_elements;  // the leaves that DuckDB reads in microseconds
   };
 
   std::vector<SourceColumn> ListFileColumns() const;
