@@ -80,10 +80,15 @@ void BatchDispatcher::ObserveWorkers(const BatchSchedule* schedule, LiveWorkers&
 void BatchDispatcher::ReportFailures(LiveWorkers& workers) {
   std::erase_if(failure_histories_, [&](const auto& entry) { return !is_outstanding_[entry.first]; });
   bool is_reported = false;
+  supply_failure_.clear();
   for (auto& [task, history] : failure_histories_) {
     history.RecordLostWorkers(workers);
     const std::string failures = history.DescribeFailures();
     if (failures.empty() || std::exchange(is_reported, true)) continue;
+    if (party_ == kNoParty) {
+      supply_failure_ = "the sending of this organization's inputs, " + failures;
+      continue;
+    }
     report_.waiting_for.insert(
         fmt::format("a task of stage {} (estimated at {} MiB) at {}, {}", graph_->GetStageIndex(task),
                     graph_->GetStage(task).memory_bytes >> 20, organization_, failures));
@@ -163,7 +168,7 @@ void BatchDispatcher::ObserveRun(TaskIndex task, StartedRun& run, LiveWorkers& w
   if (IsActive(state)) {
     const RunStatus* status = job == nullptr ? nullptr : FindValue(job->secret_runs, run.participation.run);
     if (status != nullptr) std::tie(state, run.round) = std::pair(status->state, status->round);
-    if (party_ != kNoParty && worker != nullptr) {
+    if (worker != nullptr) {
       FailureHistory& history = failure_histories_[task];
       history.AddWorker(worker->GetId());
       if (status != nullptr && state == RunState::kFailed)

@@ -43,6 +43,8 @@ class BatchDispatcher {
   std::optional<CheckpointSource> FindCompletedCheckpoint(TaskIndex task) const;
   // The round of the task's run, if this computing party has started it.
   std::optional<uint64_t> FindRound(TaskIndex task) const;
+  // Why this owner keeps failing to supply a task, or empty. It stays in the organization.
+  const std::string& GetSupplyFailure() const { return supply_failure_; }
   // Null if the organization has no local stage.
   const LocalScheduler* FindLocalScheduler() const { return local_scheduler_ ? &*local_scheduler_ : nullptr; }
 
@@ -93,11 +95,12 @@ class BatchDispatcher {
   SettingsByOwner settings_;
   std::vector<bool> is_outstanding_;  // by task; kept while the leader restarts
   std::map<TaskIndex, StartedRun> started_runs_;
-  std::map<TaskIndex, FailureHistory> failure_histories_;  // of outstanding tasks, at a computing party
+  std::map<TaskIndex, FailureHistory> failure_histories_;  // of outstanding tasks
   // Rebuilt in each pass.
   const BatchSchedule* schedule_ = nullptr;
   TaskMap<HeldCheckpoint> checkpoints_;
   BatchReport report_;
+  std::string supply_failure_;
   std::map<TaskIndex, Participation> previous_runs_;
 };
 

@@ -74,6 +74,8 @@ std::optional<BatchProgress> BatchSet::GetProgress(const std::string& batch_id,
   const LocalScheduler* scheduler = batch->dispatcher ? batch->dispatcher->FindLocalScheduler() : nullptr;
   if (scheduler != nullptr && !scheduler->GetFailureDescription().empty())
     progress.waiting_for.push_back(scheduler->GetFailureDescription());
+  if (batch->dispatcher && !batch->dispatcher->GetSupplyFailure().empty())
+    progress.waiting_for.push_back(batch->dispatcher->GetSupplyFailure());
   return progress;
 }
 

@@ -176,8 +176,13 @@ void BatchExecutor::UpdateBatch(const LoggedBatch& batch) {
 }
 
 void BatchExecutor::FailQueriesOfLostSnapshots(const LoggedBatch& batch) {
-  const std::set<std::string> lost_ids = replicas_.GetHealth().lost_snapshot_ids;
-  if (lost_ids.empty()) return;
+  std::set<std::string> lost_ids = replicas_.GetHealth().lost_snapshot_ids;
+  if (lost_ids.empty() ||
+      std::ranges::none_of(
+          ListOwnSnapshots(context_, *batch.record, batch.ListQueries(QueryOutcome::Kind::kPending)),
+          [&](const auto& entry) { return lost_ids.contains(entry.second); }))
+    return;
+  lost_ids = replicas_.ConfirmLosses();
   std::map<std::string, std::vector<size_t>> queries_by_table;
   for (const size_t query : batch.ListQueries(QueryOutcome::Kind::kPending)) {
     for (const auto& [table, snapshot_id] : ListOwnSnapshots(context_, *batch.record, {query})) {
@@ -210,7 +215,9 @@ void BatchExecutor::StartBatch(const LoggedBatch& logged_batch) {
     try {
       spec.snapshots[table] = replicas_.LoadSnapshot(snapshot_id);
     } catch (const EnvironmentError&) {
-      if (!replicas_.GetHealth().lost_snapshot_ids.contains(snapshot_id)) throw;
+      if (!replicas_.GetHealth().lost_snapshot_ids.contains(snapshot_id) ||
+          !replicas_.ConfirmLosses().contains(snapshot_id))
+        throw;
       throw UserError(fmt::format("the batch cannot start, because a snapshot of table {} is lost", table));
     }
     if (spec.snapshots[table].table == table && input.catalog.public_statistics.contains(table)) continue;

@@ -67,7 +67,8 @@ DeliveryHistory DeliveryCommitter::LoadHistory(const LoggedSnapshot& latest, con
 }
 
 // Such a correction was accepted while another snapshot was the latest, which has been dropped since.
-void DeliveryCommitter::CheckCorrections(const SnapshotImport& entry, const LoggedSnapshot& base) const {
+std::vector<std::string> DeliveryCommitter::CheckCorrections(const SnapshotImport& entry,
+                                                             const LoggedSnapshot& base) const {
   const std::set<std::string> dates = context_.log.ReadState([&](const LogState& state) {
     std::set<std::string> later_dates;
     const DeliveryOrder& order = state.GetDeliveryOrder(base.record->table, base.owner);
@@ -79,20 +80,33 @@ void DeliveryCommitter::CheckCorrections(const SnapshotImport& entry, const Logg
     return later_dates;
   });
   const std::string base_date = GetSortDate(context_, base);
+  const bool has_several_date_columns =
+      std::ranges::count_if(context_.federation.tables.at(entry.table).columns,
+                            [](const ColumnDefinition& column) { return IsTemporal(column.type); }) > 1;
+  std::vector<std::string> warnings;
   for (const std::string& date : dates) {
     const bool is_replaced =
         std::ranges::any_of(std::views::values(entry.replaced_dates),
                             [&](const std::set<int64_t>& days) { return days.contains(ParseIsoDate(date)); });
-    if (is_replaced || date >= base_date || !KeepsDate(LoadHistory(base, date), date)) continue;
+    if (date >= base_date || !KeepsDate(LoadHistory(base, date), date)) continue;
+    if (is_replaced && has_several_date_columns) {
+      warnings.push_back(
+          fmt::format("the kept rows of {} lack the correction for {}; this delivery restores it only if "
+                      "--replace names the column of the business date",
+                      entry.table, date));
+    }
+    if (is_replaced) continue;
     throw UserError(
         fmt::format("the delivery of {0} for {1} keeps rows that a later one for {2} has corrected; first "
                     "add the corrected "
                     "rows with --replace COLUMN={2} --as-of {1}",
                     base.record->table, base_date, date));
   }
+  return warnings;
 }
 
-void DeliveryCommitter::CheckPosition() const {
+std::vector<std::string> DeliveryCommitter::CheckPosition() const {
+  std::vector<std::string> warnings;
   for (const SnapshotImport& entry : request_.imports) {
     context_.log.ReadState([&](const LogState& state) {
       for (const auto& [version, snapshot] : std::views::reverse(state.GetSnapshots())) {
@@ -115,11 +129,12 @@ void DeliveryCommitter::CheckPosition() const {
     if (!latest || latest->record->IsPublic() ||
         replicas_.GetHealth().lost_snapshot_ids.contains(latest->record->snapshot_id))
       continue;
-    if (entry.KeepsRows()) CheckCorrections(entry, *latest);
+    if (entry.KeepsRows()) std::ranges::move(CheckCorrections(entry, *latest), std::back_inserter(warnings));
     if (entry.business_date.empty()) continue;
     if (const std::string latest_date = GetSortDate(context_, *latest); entry.business_date < latest_date)
       CheckEarlierDate(entry, latest_date, LoadHistory(*latest, entry.business_date));
   }
+  return warnings;
 }
 
 void DeliveryCommitter::CommitDelivery(DeliveryRecord delivery, DeliveryTracker::Attempt& attempt) const {
@@ -141,7 +156,11 @@ void DeliveryCommitter::CommitDelivery(DeliveryRecord delivery, DeliveryTracker:
     attempt.WaitForClient();
     const uint64_t checked_index = context_.log.GetIndex();
     CheckPosition();
-    for (SnapshotRecord& record : delivery.snapshots) record.base_index = checked_index;
+    for (SnapshotRecord& record : delivery.snapshots) {
+      record.base_index = checked_index;
+      if (std::ranges::find(request_.imports, record.table, &SnapshotImport::table)->KeepsRows())
+        record.kept_version = FindVersion(base_versions_, record.table, context_.organization).value_or(0);
+    }
     try {
       call_log([&] { context_.log.CommitRecord(delivery, timeout); });
       return;

@@ -14,7 +14,8 @@ class DeliveryCommitter {
 
   // Throws UserError if the delivery would override one whose command started later, if a base has been
   // replaced or dropped, if an earlier attempt has committed, or if later dates would lack its rows.
-  void CheckPosition() const;
+  // Returns warnings.
+  std::vector<std::string> CheckPosition() const;
   // Commits once the client has shown that it still waits, provided that CheckPosition holds up to the
   // delivery's own entry. After an EnvironmentError it may still commit, unless one of its tables gets
   // another snapshot first.
@@ -23,8 +24,8 @@ class DeliveryCommitter {
  private:
   bool IsConflict(const SnapshotImport& entry, const LoggedSnapshot& snapshot) const;
   // Throws UserError if `base` keeps the rows of a date that has been delivered again since, and which
-  // `entry` does not replace.
-  void CheckCorrections(const SnapshotImport& entry, const LoggedSnapshot& base) const;
+  // `entry` does not replace. Returns a warning if `entry` may replace it in the wrong column.
+  std::vector<std::string> CheckCorrections(const SnapshotImport& entry, const LoggedSnapshot& base) const;
   // Of the table's `latest` snapshot, for the check of a delivery for the earlier `date`.
   DeliveryHistory LoadHistory(const LoggedSnapshot& latest, const std::string& date) const;
 

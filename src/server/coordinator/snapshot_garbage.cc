@@ -37,6 +37,19 @@ bool IsPending(const std::string& list_id, const std::vector<WorkerInventory>& i
 
 }  // namespace
 
+bool IsListComplete(const std::function<StoredList()>& load_list,
+                    const std::vector<WorkerInventory>& inventories) {
+  try {
+    return std::ranges::all_of(ListSegmentIds(load_list().snapshot), [&](const std::string& segment_id) {
+      return std::ranges::any_of(inventories, [&](const WorkerInventory& inventory) {
+        return inventory.items.segment_ids.contains(segment_id);
+      });
+    });
+  } catch (const EnvironmentError&) {
+    return false;
+  }
+}
+
 GarbageCollector::Reservation::~Reservation() {
   const std::scoped_lock lock(collector_.mutex_);
   for (const std::string& id : ids_) collector_.reserved_ids_.erase(collector_.reserved_ids_.find(id));
@@ -96,6 +109,12 @@ GarbageCollector::ListClasses GarbageCollector::ClassifyLists(const std::vector<
   });
   // Afterwards, so that it includes the successor of each list that a compaction has replaced.
   classes.live_snapshots = list_snapshots();
+  for (const LoggedSnapshot& snapshot : classes.live_snapshots) {
+    const std::string& first_list_id = snapshot.record->snapshot_id;
+    if (snapshot.owner == context_.organization && classes.obsolete_ids.contains(first_list_id) &&
+        !IsListComplete([&] { return lists_.LoadList(snapshot.list_id); }, inventories))
+      classes.fallback_ids.insert(classes.obsolete_ids.extract(first_list_id));
+  }
   return classes;
 }
 
@@ -117,7 +136,9 @@ std::set<std::string> GarbageCollector::SelectSegments(const std::vector<WorkerI
       tables_with_missing_list.insert(snapshot.record->table);
     }
   }
-  for (const std::string& list_id : classes.unlogged_ids) {
+  std::set<std::string> kept_ids = classes.unlogged_ids;
+  kept_ids.insert(classes.fallback_ids.begin(), classes.fallback_ids.end());
+  for (const std::string& list_id : kept_ids) {
     try {
       if (!garbage.empty()) keep_segments(lists_.LoadList(list_id));
     } catch (const EnvironmentError&) {

@@ -47,6 +47,7 @@ class GarbageCollector {
  private:
   struct ListClasses {
     std::set<std::string> obsolete_ids;  // dropped, abandoned, or replaced by a compaction
+    std::set<std::string> fallback_ids;  // replaced by a compaction whose list or segments are missing
     std::set<std::string> unlogged_ids;
     std::vector<LoggedSnapshot> live_snapshots;
   };
@@ -64,5 +65,9 @@ class GarbageCollector {
   std::mutex mutex_;
   std::multiset<std::string> reserved_ids_;
 };
+
+// Whether `load_list` succeeds, and each of its segments is intact in one of `inventories`.
+bool IsListComplete(const std::function<StoredList()>& load_list,
+                    const std::vector<WorkerInventory>& inventories);
 
 }  // namespace tercet

@@ -345,7 +345,7 @@ void ImportTables(const CoordinatorContext& context, SnapshotReplicas& replicas,
   CoordinatorContext attempt_context = context;
   attempt_context.stop_token = attempt.GetStopToken();
   const DeliveryCommitter committer(context, replicas, tracker, request);
-  committer.CheckPosition();
+  std::vector<std::string> warnings = committer.CheckPosition();
   const StorageWorkers& workers = replicas.RefreshWorkers();
   const bool is_dry_run = request.imports.front().is_dry_run;
   if (!is_dry_run && std::ranges::any_of(request.imports, [&](const SnapshotImport& entry) {
@@ -356,6 +356,7 @@ void ImportTables(const CoordinatorContext& context, SnapshotReplicas& replicas,
   DeliveryRecord delivery =
       PrepareDelivery({attempt_context, replicas, reservation, std::chrono::milliseconds(request.timeout_ms)},
                       request.imports, results);
+  std::ranges::move(warnings, std::back_inserter(results.front().warnings));
   if (!is_dry_run) committer.CommitDelivery(std::move(delivery), attempt);
 }
 

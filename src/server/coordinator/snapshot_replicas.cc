@@ -143,11 +143,24 @@ ReplicaHealth SnapshotReplicas::VerifyReplicas() {
   return GetHealth();
 }
 
+std::set<std::string> SnapshotReplicas::ConfirmLosses() {
+  try {
+    RepairReplicas();
+  } catch (const EnvironmentError& error) {
+    spdlog::debug("event=repair_incomplete cause={:?}", error.what());  // it has still updated the health
+  }
+  return GetHealth().lost_snapshot_ids;
+}
+
 void SnapshotReplicas::RepairReplicas() {
   const std::scoped_lock repair_lock(repair_mutex_);
   // In this order, so that the inventories include everything that these snapshots stored.
-  const std::vector<LoggedSnapshot> snapshots = ListLiveSnapshots();
-  const std::vector<WorkerInventory> inventories = workers_.CollectInventories();
+  std::vector<LoggedSnapshot> snapshots;
+  std::vector<WorkerInventory> inventories;
+  do {
+    snapshots = ListLiveSnapshots();
+    inventories = workers_.CollectInventories();
+  } while (RevertLostCompactions(snapshots, inventories));
   const ReplicaCounts counts = CountReplicas(inventories);
   std::erase_if(cached_lists_, [&](const auto& entry) {
     return std::ranges::count(snapshots, entry.first.second, &LoggedSnapshot::list_id) == 0;
@@ -192,6 +205,39 @@ void SnapshotReplicas::RepairReplicas() {
   }
   if (!IsWorkerRestarting(inventories)) RestoreSegments(context_, segment_ids, inventories);
   if (error) std::rethrow_exception(error);
+}
+
+bool SnapshotReplicas::RevertLostCompactions(const std::vector<LoggedSnapshot>& snapshots,
+                                             const std::vector<WorkerInventory>& inventories) {
+  bool has_changed = false;
+  for (const LoggedSnapshot& snapshot : snapshots) {
+    const std::string& snapshot_id = snapshot.record->snapshot_id;
+    const auto has_first_list = [&](const WorkerInventory& inventory) {
+      return inventory.items.list_ids.contains(snapshot_id);
+    };
+    // A batch may have read the rows in the compacted order (I11).
+    const auto is_pinned = [&](const LogState& state) {
+      return state.FindPinningBatch(state.FindSnapshotVersion(snapshot.owner, snapshot_id).value())
+          .has_value();
+    };
+    if (snapshot.owner != context_.organization || snapshot.list_id == snapshot_id ||
+        std::ranges::none_of(inventories, has_first_list) || !workers_.IncludesKnownWorkers(inventories) ||
+        IsListComplete([&] { return GetCachedList(snapshot); }, inventories) ||
+        !IsListComplete([&] { return lists_.LoadList(snapshot_id); }, inventories) ||
+        context_.log.ReadState(is_pinned))
+      continue;
+    try {
+      context_.log.CommitRecord(CompactionRecord{snapshot_id, snapshot_id}, kLogTimeout);
+      // A statement that repeats an earlier one has no effect.
+      if (std::ranges::count(ListLiveSnapshots(), snapshot.list_id, &LoggedSnapshot::list_id) > 0) continue;
+      has_changed = true;
+      spdlog::warn("event=compaction_reverted table={}", snapshot.record->table);
+      context_.log.CommitRecord(DropRecord{snapshot.list_id, /*is_abandonment=*/true}, kLogTimeout);
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("event=compaction_revert_failed cause={:?}", error.what());
+    }
+  }
+  return has_changed;
 }
 
 bool SnapshotReplicas::IsWorkerRestarting(const std::vector<WorkerInventory>& inventories) {

@@ -61,6 +61,8 @@ class SnapshotReplicas {
   void FetchPublicTables();
   // Has every running worker verify all of its segments, repairs, and returns the resulting health.
   ReplicaHealth VerifyReplicas();
+  // ReplicaHealth::lost_snapshot_ids after a new repair: a worker may have been restored since the last one.
+  std::set<std::string> ConfirmLosses();
   // As of the last repair.
   ReplicaHealth GetHealth() const;
 
@@ -72,6 +74,10 @@ class SnapshotReplicas {
   // This organization's snapshots that have segments and are not dropped, and the public ones that it may
   // read.
   std::vector<LoggedSnapshot> ListLiveSnapshots() const;
+  // Makes each compacted snapshot use its first list again if only that one is complete, as after a restore
+  // from a backup. Returns whether any has changed.
+  bool RevertLostCompactions(const std::vector<LoggedSnapshot>& snapshots,
+                             const std::vector<WorkerInventory>& inventories);
   bool IsListLost(const std::string& list_id, const std::vector<WorkerInventory>& inventories);
   // Whether a worker with heartbeats has only recently stopped responding, as it does in a restart.
   bool IsWorkerRestarting(const std::vector<WorkerInventory>& inventories);

@@ -140,3 +140,15 @@ def case_delivery_beside_hung_disk(federation: Federation) -> None:
 def case_delivery_beside_read_only_disk(federation: Federation) -> None:
     """Likewise while the third's disk is read-only."""
     check_delivery_on_other_workers(federation, "/^(mkdir|rename)", "error=EROFS")
+
+
+def case_owner_fails_to_send_inputs(federation: Federation) -> None:
+    """An owner's own `status` names its worker while that one cannot connect to the computing parties."""
+    federation.start_nodes(SCHEMA, '[tables.t]\nowners = ["d"]\n', "abcd")
+    federation.load_table("d", "t", select_amounts(1))
+    query_file = federation.write_query(TOTAL_SQL)
+    federation.approve_query(query_file, ["d"])
+    with inject_fault(federation, "d/worker1", "connect", "error=ECONNREFUSED"):
+        check_success(federation.run_command("submit", query_file, "--batch-id", "night"), "`submit`")
+        check_status(federation, "d", "worker1 lost a connection")
+    check_rows(federation.run_command("fetch", "night", "--wait", "--format", "csv"), [["100", "100"]])
