@@ -54,9 +54,9 @@ std::map<InfoKey, ApprovalInfo> ListStandingApprovals(const CoordinatorContext& 
   for (const Approval* approval : approvals) {
     if (approval->owner != context.organization) continue;
     const ApprovedQuery& query = approval->query;
-    const std::string& id = ids_by_hash[query.sql_hash] = AbbreviateQueryId(query.query_id);
+    const std::string& id = ids_by_hash[query.sql_hash] = query.query_id;
     ApprovalInfo& info = infos[{id, approval->recipient}];
-    info = {id,
+    info = {AbbreviateQueryId(id),
             query.name,
             approval->recipient,
             current.contains(approval) ? "approved" : "outdated",
