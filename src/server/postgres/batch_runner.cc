@@ -24,6 +24,12 @@ constexpr std::chrono::milliseconds kRetryInterval{50};
 constexpr size_t kRandomIdBytes = 8;
 const std::string kQueryName = "query";
 
+// The client has asked to cancel while a call was being retried.
+class InterruptedRetryError : public EnvironmentError {
+ public:
+  using EnvironmentError::EnvironmentError;
+};
+
 size_t FindQuery(const BatchStatus& status, const std::string& query_name) {
   if (query_name.empty() && status.queries.size() == 1) return 0;
   const auto query = std::ranges::find(status.queries, query_name, &QueryStatus::name);
@@ -54,13 +60,31 @@ auto BatchRunner::RetryCall(const Function& function) {
     try {
       return function();
     } catch (const EnvironmentError& error) {
-      if (Clock::now() >= deadline || client_.TakeCancelRequest()) {
-        throw EnvironmentError(fmt::format(
-            "{}; the request may still take effect, so repeat it with the same batch ID", error.what()));
-      }
+      const std::string message = fmt::format(
+          "{}; the request may still take effect, so repeat it with the same batch ID", error.what());
+      if (client_.TakeCancelRequest()) throw InterruptedRetryError(message);
+      if (Clock::now() >= deadline) throw EnvironmentError(message);
       if (std::exchange(reported_cause, error.what()) != error.what()) client_.SendNotice(reported_cause);
     }
   }
+}
+
+BatchStatus BatchRunner::SubmitBatch(const BatchRequest& request) {
+  const auto submit_request = [&] { return services_.submit_batch(services_.match_approved_query(request)); };
+  try {
+    return RetryCall(submit_request);
+  } catch (const InterruptedRetryError&) {
+    client_.SendNotice("the log may still accept the batch; waiting to cancel it, unless you cancel again");
+  }
+  RetryCall([&] { return services_.match_approved_query(request); });  // catches up with the log
+  try {
+    RetryCall([&] { return services_.get_status(request.batch_id, /*is_long_poll=*/false); });
+  } catch (const UserError&) {
+    throw PostgresError(sqlstate::kQueryCanceled, "the query was cancelled before its acceptance");
+  }
+  // The repetition fails if the ID belongs to another query, which must not be cancelled.
+  const std::string batch_id = RetryCall(submit_request).batch_id;
+  return RetryCall([&] { return services_.cancel_batch(batch_id); });
 }
 
 PackedRows BatchRunner::RunQuery(const std::string& sql) {
@@ -78,8 +102,7 @@ PackedRows BatchRunner::RunQuery(const std::string& sql) {
   // Before the submission, so that a client that loses its connection knows what to fetch.
   settings_.SetLastBatchId(request.batch_id);
   client_.SendNotice("batch ID: " + request.batch_id);
-  const BatchStatus status =
-      RetryCall([&] { return services_.submit_batch(services_.match_approved_query(request)); });
+  const BatchStatus status = SubmitBatch(request);
   if (status.queries.at(0).state == QueryState::kRefused)
     client_.SendNotice("submitted text: " + NormalizeSql(sql));
   for (const std::string& warning : status.warnings) client_.SendNotice(warning);

@@ -30,6 +30,8 @@ class BatchRunner {
   RowSet ListQueries(const std::optional<std::string>& batch_id);
 
  private:
+  // If the client cancels meanwhile, waits for the log, and cancels the batch if it has been accepted.
+  BatchStatus SubmitBatch(const BatchRequest& request);
   template <typename Function>
   auto RetryCall(const Function& function);
   // Returns once query `query_index` has an outcome.

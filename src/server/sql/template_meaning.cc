@@ -92,9 +92,11 @@ class PlanOutline {
     json outline = MakeOutline(child);
     const std::string family = GetTypeFamily(cast.at("return_type"));
     if (family == GetTypeFamily(GetType(child))) return outline;
-    // The text of a DECIMAL depends on its scale.
-    if (family == "VARCHAR" || (family == "DOUBLE" && IsRoundedTwice(child)))
-      return {family, outline, GetScale(GetType(child))};
+    // The text of a DECIMAL depends on its scale, and that of a TIMESTAMP has a time.
+    if (family == "VARCHAR" || (family == "DOUBLE" && IsRoundedTwice(child))) {
+      const json& type = GetType(child);
+      return {family, outline, GetTypeFamily(type) == "exact" ? json(GetScale(type)) : type.at("id")};
+    }
     if (outline != kConstant) return {family, outline};
     // A string that is compared with a number is rounded to that number's scale.
     const json text = child.value(json::json_pointer("/value/value"), json());

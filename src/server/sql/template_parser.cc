@@ -33,10 +33,11 @@ std::optional<std::string> TakePlaceholder(Tokens& tokens) {
   return std::exchange(tokens, tokens.subspan(2))[1].GetValue();
 }
 
-// A number, TRUE, FALSE, 'text' or DATE 'text', in at most one pair of parentheses.
+// A number, TRUE, FALSE, 'text', or DATE, TIMESTAMP or DOUBLE 'text', in at most one pair of parentheses.
 std::optional<std::string> TakeLiteral(Tokens& tokens) {
   const bool has_parentheses = TakeToken(tokens, "(");
-  TakeToken(tokens, "date");
+  const bool is_timestamp = TakeToken(tokens, "timestamp");
+  if (!is_timestamp && !TakeToken(tokens, "date")) TakeToken(tokens, "double");
   const std::string sign = TakeToken(tokens, "-") ? "-" : "";
   if (tokens.empty()) return std::nullopt;
   const SqlToken& token = std::exchange(tokens, tokens.subspan(1))[0];
@@ -44,7 +45,10 @@ std::optional<std::string> TakeLiteral(Tokens& tokens) {
       (token.kind == kString && token.text[0] == '\'') || token.Matches("true") || token.Matches("false");
   if (token.kind != kNumber && (!is_unsigned_literal || !sign.empty())) return std::nullopt;
   if (has_parentheses && !TakeToken(tokens, ")")) return std::nullopt;
-  return sign + token.GetValue();
+  std::string literal = sign + token.GetValue();
+  constexpr std::string_view kMidnight = " 00:00:00";
+  if (is_timestamp && literal.ends_with(kMidnight)) literal.resize(literal.size() - kMidnight.size());
+  return literal;
 }
 
 std::string TakeType(Tokens& tokens) {
