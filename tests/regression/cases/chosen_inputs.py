@@ -3,6 +3,7 @@
 import json
 
 import nightly_use
+import operations
 import privacy
 from support import Federation, check_condition, check_success, is_refusal
 
@@ -53,6 +54,20 @@ def case_colliding_query_ids(federation: Federation) -> None:
     check_condition(len(ids) == 2 and ids[0] == ids[1], "two requests with one ID", ids)
     result = federation.run_command("approve", "--id", ids[0], organization="b")
     check_condition(is_refusal(result, "two different queries"), "a refusal of the ambiguous ID", result)
+
+
+def case_colliding_ids_in_policy_change(federation: Federation) -> None:
+    """A policy change judges an approval by its own text, not by another one with the same ID."""
+    privacy.start_loans(federation)
+    harmless_file = federation.write_file("last.sql", COLLIDING_TEXTS[0])
+    affected_file = federation.write_file("first.sql", COLLIDING_TEXTS[1])
+    for query_file in (affected_file, harmless_file):
+        federation.approve_query(query_file, ["b"])
+    policy = privacy.LOAN_POLICY + 'visible_to.customer = ["a"]\n'
+    operations.accept_policy(federation, privacy.LOAN_SCHEMA, policy)
+    result = federation.run_query(affected_file)
+    check_condition(is_refusal(result, "not approved by b"), "a refusal", result)
+    check_success(federation.run_query(harmless_file), "`run` of the unaffected query")
 
 
 def case_approval_until_last_day_before_epoch(federation: Federation) -> None:
