@@ -1,6 +1,7 @@
 #include <fmt/chrono.h>
 
 #include <iostream>
+#include <set>
 
 #include "cli/commands.h"
 #include "cli/user/client_options.h"
@@ -210,12 +211,27 @@ void RunList(const ListOptions& options) {
   std::cout << FormatTextTable(table);
 }
 
+void WarnOfKeptRows(const std::vector<SnapshotInfo>& snapshots, uint64_t dropped_version) {
+  std::set<uint64_t> derived_versions = {dropped_version};
+  for (const SnapshotInfo& snapshot : snapshots) {
+    if (!derived_versions.contains(snapshot.kept_version)) continue;
+    derived_versions.insert(snapshot.version);
+    if (!snapshot.is_current) continue;
+    std::cerr << fmt::format(
+        "warning: the latest snapshot {} of {} keeps rows of snapshot {}; if those are wrong, correct them "
+        "with --replace, or add all rows again\n",
+        snapshot.version, snapshot.table, dropped_version);
+  }
+}
+
 void RunDrop(const DropOptions& options) {
   const std::unique_ptr<Client> client = options.client.MakeClient();
   for (const uint64_t version : options.versions) {
     client->DropSnapshot(version);
     std::cout << fmt::format("dropped snapshot {}\n", version);
   }
+  const std::vector<SnapshotInfo> snapshots = client->ListSnapshots(/*includes_dropped=*/true);
+  for (const uint64_t version : options.versions) WarnOfKeptRows(snapshots, version);
 }
 
 void AddRetentionOptions(CLI::App& command, std::optional<RetentionRule>& rule) {

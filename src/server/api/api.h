@@ -56,8 +56,9 @@ struct SnapshotInfo {
   bool is_pinned = false;  // by an unfinished batch, or by an approval of that version
   bool is_dropped = false;
   std::string business_date;
-  bool is_usable = true;    // under the running policy
-  bool is_current = false;  // batches read it by default
+  bool is_usable = true;      // under the running policy
+  bool is_current = false;    // batches read it by default
+  uint64_t kept_version = 0;  // as in SnapshotRecord
 };
 
 struct AddedSnapshot {

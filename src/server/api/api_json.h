@@ -15,7 +15,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CsvFormat, separator, decimal_separator, date
                                    empty_rows, quoted_empty, trims_spaces, timestamp_format, escape,
                                    total_row, has_no_header)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotInfo, version, table, owner, manifest, unix_time, is_pinned,
-                                   is_dropped, business_date, is_usable, is_current)
+                                   is_dropped, business_date, is_usable, is_current, kept_version)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AddedSnapshot, info, file_count, row_count, total_row_count, warnings)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QueryCost, shared_rows, bytes, rounds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovalInfo, id, name, recipient, state, unix_time, terms, sql, query_ids)

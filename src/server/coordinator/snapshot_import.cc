@@ -412,6 +412,7 @@ std::vector<SnapshotInfo> ListSnapshots(const CoordinatorContext& context) {
     const SnapshotVersions latest_versions = state.GetLatestVersions(context.federation.policy_hash);
     for (const auto& [version, snapshot] : state.GetSnapshots()) {
       snapshots.push_back(DescribeSnapshot(state, version));
+      snapshots.back().kept_version = snapshot.record->kept_version;
       snapshots.back().is_pinned |= approved_versions.contains(version);
       snapshots.back().is_usable = snapshot.policy_hashes.contains(context.federation.policy_hash);
       snapshots.back().is_current =
