@@ -8,4 +8,4 @@
 
 **Tests.** `delivery_during_outage.delivery_started_during_outage`.
 
-**Cost.** If the sequencer's clock is ahead, a delivery within that skew of an earlier one, with a restart in between, is refused.
+**Cost.** If the sequencer's clock is ahead, a delivery within that skew of an earlier one, is refused if it starts while its coordinator restarts.

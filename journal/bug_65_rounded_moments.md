@@ -3,16 +3,32 @@
 - **Found by:** an earlier session, which documented it; reproduced by an independent test, by a model.
 - **Symptom:** `round(stddev_pop(x), 2)` of 36.84, 37.83, 36.84, 37.83 was 0.5, and is 0.49 in DuckDB for every order. `corr >= 1` of three collinear
   points differed too.
-- **Cause:** Tercet computed the exact moments of the DECIMAL values. DuckDB casts each to DOUBLE first, and the cast's error often exceeds that of
-  its Welford updates. In a simulation of 300 tied groups each of 4, 6, 8 and 12 rows, all orders agreed in 194, 148, 117 and 71. The exact decimal
-  result differed in 86, 62, 43 and 32 of those, and the exact result of the cast values in none. For collinear points, all orders agreed on `corr >=
-  1` in 108 of 300 groups of three rows, 10 of four, 6 of five, and none of six or seven.
-- **Fix:** Where the last bit matters, `moment_rounding.cc` adds the first-order effect of the casts to the exact co-moment. Up to three rows follow
-  from a group's extremes and sums, and repeat Welford's updates. `corr` and `regr_r2` then use DuckDB's final formula. **Open:** DOUBLE arguments,
-  and arguments that read several tables or secret aggregates, keep the old result, and regressions of four or more rows can still differ by a last
-  bit.
-- **Failed attempts:** The exact result of the cast values alone: 13 of the 108 groups of three have `corr < 1` in every order. Welford's updates on
-  all rows take one division per row in sequence, so they were not built. The middle of three DOUBLE values does not follow from their sum.
-- **Tests:** `known_bugs.rounded_standard_deviation`, `known_bugs.compared_correlation`, `double_results.rounded_deviations_at_ties`,
-  `double_results.compared_moments_of_small_groups`. Expected to fail: `double_results.rounded_deviations_of_double_columns` (1 of 60 groups).
-- **Cost:** No line of `plan_costs.csv` changed. Such a call adds two extremes and up to six DOUBLE sums; not measured.
+- **Cause:** Tercet computed exact moments. DuckDB casts each value to DOUBLE, and rounds each of its Welford updates. Its result depends on the order of
+  the rows, but in a small group all orders can agree: in 194, 148, 117 and 71 of 300 simulated tied groups each of 4, 6, 8 and 12 rows.
+- **Fix:** Where the last bit matters, `moment_rounding.cc` repeats Welford's updates for a small group, and adds the effect of the casts for a larger one.
+  An input of up to 16,384 rows is numbered, which covers groups of eight. Otherwise three rows follow from a group's extremes and sum; for a DOUBLE,
+  from those of its binary64 word.
+- **Open:** Regressions of four or more rows of a larger input. Also any group of an input above 4,194,304 rows if the arguments read several tables or secret
+  aggregates. A many-to-many join counts as such an input, because expanding it could exceed `max_join_expansion`.
+
+Wrong results of seven tie-sensitive outputs on 300 collinear groups of one to five rows, against all orders in DuckDB:
+
+| Method | DOUBLE | DECIMAL |
+| --- | --- | --- |
+| Three rows from extremes and sums | 12 of 2,100 | 23 of 2,100 |
+| Numbered rows | 0 | 0 |
+
+- **Failed attempts:** The exact result of the cast values alone: 13 of 108 groups of three have `corr < 1` in every order. Removing the two row limits
+  was built and measured on `examples/nightly`, hybrid, at full scale:
+
+| Query | With the limits | Without the limit on secret arguments | Without either limit |
+| --- | --- | --- | --- |
+| Rounded `stddev_samp` of the totals per counterparty | 2.1 GB | 61 GB | 65 GB |
+| Rounded `corr` of columns of two tables | 1.5 GB | 56 GB | 4,529 GB, refused |
+| Rounded `corr` of a DOUBLE by sector | 54 GB | Unaffected | 4,205 GB, refused |
+| `HAVING stddev_samp(interest_rate) > 2` per counterparty | 167 GB | Unaffected | 24,286 GB, refused |
+
+- **Tests:** `known_bugs.rounded_standard_deviation`, `known_bugs.compared_correlation`, and the cases of `double_results` on deviations and moments.
+  Expected to fail: `double_results.moments_of_four_rows_in_large_table`.
+- **Cost:** No report of `plan_costs.csv` changed by over 2% for it. On the same data, `HAVING stddev_samp(interest_rate) > 2` per counterparty went from 29.7 GB to
+  167 GB, and the same of a DOUBLE from 59.6 to 200 GB. A rounded `corr` of a DOUBLE by sector went from 48.0 GB and 799 rounds to 53.5 GB and 1,614.

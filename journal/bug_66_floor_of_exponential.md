@@ -6,8 +6,22 @@
 - **Fix:** An exponential of a logarithm on shares is refused under `floor`, `ceil`, `trunc`, `=` and `<>`, with `round(..., 9)` as the remedy.
   **Open:** the last bit itself, which still shows if an aggregate lies between the two functions, or under `<`.
 - **Failed attempts:** Refusing every such function whose last bit matters would refuse `round(ln(x), 2)` and geometric means, which meet no tie in
-  practice. Refusing a logarithm of an exponential refused exact results of `tests/sql/rounding`. Copying glibc's algorithm was not built: it selects
-  code with or without fused multiply-add by the CPU, so DuckDB has no single result to copy.
+  practice. Refusing a logarithm of an exponential refused exact results of `tests/sql/rounding`. Higher precision cannot help, because the reference
+  is the one that misrounds.
+- **Withdrawn attempt:** Repeating each operation of glibc's `log`, `log2`, `exp`, `pow`, `sin` and `cos` on shares, where the last bit matters. It matched
+  glibc 2.36 bit for bit, also on the misrounded ones of millions of operands. It needs a copy of other projects' tables and formulas, which this project does not
+  take, so it was removed. It also holds only for processors with fused multiply-add. The table has its cost for the total `t` and the count `n` per
+  counterparty of `examples/nightly`, hybrid, at full scale.
+- **Relatives:** glibc misrounds about 110 sines, 120 cosines and 230 tangents of the first 100,000 integers, so `tan(sum(x)) = tan(107)` is false for the sum 107.
 - **Tests:** `known_bugs.floor_of_exponential`, `double_results.integer_roundings_of_inverse_functions`. Expected to fail:
-  `double_results.last_bit_of_logarithm`.
+  `double_results.last_bit_of_logarithm`, `double_results.last_bit_of_tangent`.
 - **Cost:** A new refusal. No line of `plan_costs.csv` changed.
+
+| Expression | Correctly rounded | The withdrawn attempt |
+| --- | --- | --- |
+| `sum(ln(t))` | 27.8 GB, 841 rounds | The same |
+| `WHERE ln(t) > n` | 27.3 GB, 691 rounds | 283 GB, 1,944 rounds |
+| `WHERE pow(t, 0.3) > n` | 50.7 GB, 1,265 rounds | 318 GB, 3,918 rounds |
+| Mean of `kurtosis(interest_rate)` per counterparty, which subtracts powers | 283 GB, 4,667 rounds | 801 GB, 7,290 rounds |
+| `WHERE sin(t) > 0.5` | 314 GB, 603 rounds | 718 GB, 3,228 rounds |
+| `round(sum(pow(t, 2)))` | 13.8 GB, 2,026 rounds | 314 GB, 5,896 rounds |

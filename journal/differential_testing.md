@@ -83,4 +83,4 @@ those shapes from patterns, and ask only for what every valid result has in comm
 | `--kind cached-index --warm-cache --seed-count 24` (24 queries with an index) | 3 | 0 |
 
 The cache's fault needed a batch with only one index: a second one changes the partition count, and with it the entry's name.
-Seed 403385 now passes at `c6e175e` too, so its cause is still unknown.
+Seed 403385 now passes at `c6e175e` too, so its cause is still unknown; [the leads](answer_leads.md) have the cause of the exceeded spill limit.

@@ -20,10 +20,16 @@ void DeliveryOrder::RetractSnapshot(uint64_t version) {
   for (auto& [other_version, delivery] : deliveries_) InsertPosition(other_version, delivery);
 }
 
+void DeliveryOrder::SkipPrunedSnapshots() {
+  for (Delivery& delivery : std::views::values(deliveries_)) delivery.is_skipped = delivery.is_pruned;
+}
+
 std::optional<uint64_t> DeliveryOrder::FindLatestVersion() const {
-  if (positions_.empty()) return std::nullopt;
-  const uint64_t version = positions_.rbegin()->second;
-  return deliveries_.at(version).is_pruned ? std::nullopt : std::optional(version);
+  for (const auto& [sort_date, version] : std::views::reverse(positions_)) {
+    const Delivery& delivery = deliveries_.at(version);
+    if (!delivery.is_skipped) return delivery.is_pruned ? std::nullopt : std::optional(version);
+  }
+  return std::nullopt;
 }
 
 std::optional<uint64_t> DeliveryOrder::FindVersionForDate(const std::string& business_date) const {

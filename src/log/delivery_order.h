@@ -20,6 +20,9 @@ class DeliveryOrder {
   void PruneSnapshot(uint64_t version) { deliveries_.at(version).is_pruned = true; }
   // As if it had never been added.
   void RetractSnapshot(uint64_t version);
+  // Makes FindLatestVersion skip the deliveries that are pruned now. For a drop of log format 2, whose
+  // release returned to the last stored snapshot, and whose prunings are only inferred.
+  void SkipPrunedSnapshots();
 
   // True for a pruned snapshot, and false for a retracted one.
   bool HasDelivery(uint64_t version) const { return deliveries_.contains(version); }
@@ -40,6 +43,7 @@ class DeliveryOrder {
     std::string business_date;
     std::string sort_date;
     bool is_pruned = false;
+    bool is_skipped = false;
   };
 
   void InsertPosition(uint64_t version, Delivery& delivery);

@@ -164,7 +164,12 @@ std::string QueryLog::GetStallReason() const {
 
 void QueryLog::CommitRecord(const Record& record, std::chrono::milliseconds timeout) {
   const Statement statement = SignStatement(context_.identity, SerializeRecord(record));
-  CallSequencer(kProposeStatement, statement, timeout);
+  // A caller repeats a statement that timed out, and each copy would delay the next one further.
+  constexpr size_t kSmallStatementBytes = size_t{64} << 10;
+  constexpr size_t kMinBytesPerMillisecond = 32;
+  const size_t excess_bytes = std::max(statement.text.size(), kSmallStatementBytes) - kSmallStatementBytes;
+  CallSequencer(kProposeStatement, statement, timeout,
+                std::chrono::milliseconds(excess_bytes / kMinBytesPerMillisecond));
   const std::string statement_id = statement.ComputeId();
   const auto rejection = ReadState([&](const LogState& state) { return state.GetRejection(statement_id); });
   if (rejection) throw UserError(*rejection);
@@ -175,7 +180,7 @@ void QueryLog::CatchUp(std::chrono::milliseconds timeout) {
 }
 
 void QueryLog::CallSequencer(const MessageType& type, const nlohmann::json& request,
-                             std::chrono::milliseconds timeout) {
+                             std::chrono::milliseconds timeout, std::chrono::milliseconds transfer_time) {
   const Clock::time_point deadline = Clock::now() + timeout;
   const auto get_remaining_time = [&] {
     return std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
@@ -183,11 +188,12 @@ void QueryLog::CallSequencer(const MessageType& type, const nlohmann::json& requ
   std::string cause = "the timeout expired";
   do {
     try {
-      const uint64_t index = context_.call(context_.parties[0], type, request,
-                                           std::min(get_remaining_time(), context_.timeouts.call_timeout),
-                                           stop_source_.get_token());
+      const uint64_t index =
+          context_.call(context_.parties[0], type, request,
+                        std::min(get_remaining_time(), context_.timeouts.call_timeout) + transfer_time,
+                        stop_source_.get_token());
       if (WaitForState([&](const LogState& state) { return state.GetIndex() >= index; },
-                       get_remaining_time())) {
+                       get_remaining_time() + transfer_time)) {
         return;
       }
     } catch (const EnvironmentError& error) {

@@ -44,7 +44,7 @@ class QueryLog {
   std::string GetStallReason() const;
 
   // Returns once the record is committed and applied. Throws UserError if LogState rejects it. After an
-  // EnvironmentError it may still commit, once.
+  // EnvironmentError it may still commit, once. A record above 64 KiB gets more time, for a slow link.
   void CommitRecord(const Record& record, std::chrono::milliseconds timeout);
   // Returns once the state includes every entry that was committed before this call, and those of this
   // organization's earlier commands that the sequencer has received. Costs one round trip.
@@ -72,8 +72,9 @@ class QueryLog {
   void FetchEntries();
   void ApplyCommittedEntries();
   // Repeats `request` until the sequencer answers, then waits for the log index in the response.
+  // An attempt that starts before `timeout` may exceed it by `transfer_time`.
   void CallSequencer(const MessageType& type, const nlohmann::json& request,
-                     std::chrono::milliseconds timeout);
+                     std::chrono::milliseconds timeout, std::chrono::milliseconds transfer_time = {});
   Sequencer& GetSequencer();
 
   const LogContext context_;

@@ -322,6 +322,9 @@ constexpr std::array<FunctionDefinition, static_cast<size_t>(Function::kEnd)> kD
     {Function::kUnnest, kInternal, "unnest"},
     {Function::kError, kInternal, "error"},
     {Function::kKahanAvg, kInternal, "favg"},
+    {Function::kToWord, kInternal, "to_word", kTotal},
+    {Function::kFromWord, kInternal, "from_word", kTotal},
+    {Function::kWelfordCoMoment, kInternal, "welford_co_moment", kCannotFail | kPreservesNotNull},
 }};
 
 constexpr bool AreDefinitionsInOrder() {

@@ -269,6 +269,10 @@ enum class Function : uint16_t {
   kUnnest,          // one row for each element of a list; only on public values
   kError,           // raises an error with the message in its argument
   kKahanAvg,        // the aggregate AVG with compensated summation; cleartext only
+  kToWord,    // the binary64 word of a DOUBLE as a BIGINT; 0 for both zeros, and any word of a NaN for NaN
+  kFromWord,  // the inverse
+  kWelfordCoMoment,  // (n, y1, x1, y2, x2, ...): DuckDB's sum of products of deviations after the first n
+                     // pairs
 
   kEnd,  // the number of entries
 };

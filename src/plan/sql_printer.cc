@@ -207,6 +207,8 @@ class WindowCallPrinter {
 
 // DuckDB's filter pushdown takes exponential time on the nested unions and joins of an unrolled recursion.
 constexpr size_t kMaxInlinedJoinDepth = 3;
+// It visits the input of each window and aggregate twice.
+constexpr size_t kMaxInlinedGroupingDepth = 5;
 
 class PlanPrinter {
  public:
@@ -221,7 +223,8 @@ class PlanPrinter {
  private:
   struct NodeState {
     size_t parent_count = 0;
-    size_t join_depth = 0;  // the most joins on a path down to a leaf or a materialized node
+    size_t join_depth = 0;      // the most joins on a path down to a leaf or a materialized node
+    size_t grouping_depth = 0;  // likewise the most windows and aggregates
     bool has_union = false;
     bool is_materialized = false;
     std::optional<std::string> replacement;
@@ -236,6 +239,7 @@ class PlanPrinter {
     for (const PlanPtr& input : plan->inputs) {
       CountParents(input);
       state.join_depth = std::max(state.join_depth, states_.at(input.get()).join_depth);
+      state.grouping_depth = std::max(state.grouping_depth, states_.at(input.get()).grouping_depth);
       state.has_union |= states_.at(input.get()).has_union;
     }
     if (const auto* join = plan->GetIf<Join>()) {
@@ -248,7 +252,9 @@ class PlanPrinter {
     if (plan->GetIf<Aggregate>() != nullptr && state.has_union) ++state.join_depth;
     state.has_union |= plan->GetIf<Union>() != nullptr;
     state.is_materialized = plan->GetIf<Union>() != nullptr && state.join_depth >= kMaxInlinedJoinDepth;
-    if (state.is_materialized) state.join_depth = 0;
+    if (plan->GetIf<Window>() != nullptr || plan->GetIf<Aggregate>() != nullptr) ++state.grouping_depth;
+    state.is_materialized |= state.grouping_depth >= kMaxInlinedGroupingDepth;
+    if (state.is_materialized) state.join_depth = state.grouping_depth = 0;
   }
 
   // A FROM item. A node with several parents becomes a common table expression.

@@ -83,7 +83,8 @@ std::optional<BigInt> EncodeValue(const SqlValue& value, const SqlType& type, co
   if (IsNull(value)) return 0;
   if (type.kind == TypeKind::kDouble) {
     const double real = std::get<double>(value);
-    return std::bit_cast<uint64_t>(std::isnan(real) ? std::numeric_limits<double>::quiet_NaN() : real);
+    return std::bit_cast<uint64_t>(
+        std::isnan(real) ? std::copysign(std::numeric_limits<double>::quiet_NaN(), real) : real);
   }
   if (IsExactType(type)) {
     const auto& exact = std::get<BigInt>(value);

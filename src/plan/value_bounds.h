@@ -33,7 +33,7 @@ ValueBounds UniteBounds(const ValueBounds& left, const ValueBounds& right);
 //   exact types:            the integer itself
 //   VARCHAR with a domain:  the index in the domain
 //   other VARCHAR:          the bytes, big-endian, zero-padded to max_length, then the length
-//   DOUBLE:                 the IEEE 754 bits; 0x7ff8000000000000 for every NaN
+//   DOUBLE:                 the IEEE 754 bits; a NaN is quiet, keeps its sign and has no payload
 // Except for DOUBLE, the integers are ordered as the values are.
 Range GetEncodedRange(const SqlType& type, const ValueBounds& bounds);
 // std::nullopt if `value` lies outside `bounds`.

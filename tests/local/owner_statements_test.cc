@@ -201,19 +201,29 @@ TEST_F(OwnerStatementsTest, ACorrelatedAggregateHasARowForAnEmptyInput) {
 TEST_F(OwnerStatementsTest, TheOrderOfASubqueryHoldsWhereItDoesInDuckDb) {
   std::vector<std::string> queries = {"SELECT string_agg(k) FROM (FROM t ORDER BY x DESC)"};
   for (const char* ranked : {"SELECT amount a FROM t GROUP BY 1 ORDER BY amount % 5, max(x) DESC",
-                             "SELECT amount a FROM t WHERE bank = 1 ORDER BY x DESC LIMIT 7"}) {
+                             "SELECT amount a FROM t WHERE bank = 1 ORDER BY x DESC LIMIT 7",
+                             "SELECT unnest([amount, -amount - 1]) a FROM (SELECT amount, -x y FROM t WHERE "
+                             "bank = 1 ORDER BY y)"}) {
     for (const char* rows :
          {"FROM ranked", "FROM ranked WHERE a > 1", "SELECT a, count(*) OVER () FROM ranked",
           "FROM ranked WHERE a % 4 IN (FROM r)", "SELECT a FROM ranked JOIN r ON a % 4 = k",
           "SELECT a FROM (SELECT max(k) m FROM r), ranked WHERE a > m"}) {
       for (const char* select :
            {"FROM v", "FROM v LIMIT 3 OFFSET 1", "SELECT first(a), last(a), any_value(a) FROM v",
-            "SELECT row_number() OVER (), lag(a) OVER (), last_value(a) OVER (), sum(a) "
-            "OVER (ROWS 1 PRECEDING) FROM v",
+            ("SELECT row_number() OVER (), lag(a) OVER (), last_value(a) OVER (), sum(a) "
+             "OVER (ROWS 1 PRECEDING) FROM v"),
             "SELECT sum(a) FROM (SELECT DISTINCT ON (a % 2) a FROM v)",
             "SELECT k, (SELECT a FROM v WHERE a % 3 = r.k LIMIT 1) FROM r ORDER BY k"})
         queries.push_back(fmt::format("WITH ranked AS ({}), v AS ({}) {}", ranked, rows, select));
     }
+  }
+  for (const char* listing :
+       {"(SELECT unnest([90, 30, 0, 60]))", "(SELECT 90 UNION ALL SELECT 0 UNION ALL SELECT 30)",
+        "generate_series(300, 0, -30)", "(VALUES (90), (1 + 2), (30))"}) {
+    for (const char* select :
+         {"FROM {} v(a) LIMIT 2", "SELECT a, lag(a) OVER () FROM {} v(a)",
+          "SELECT string_agg(a) FROM {} v(a)", "SELECT a, (SELECT count(*) FROM t) FROM {} v(a)"})
+      queries.push_back(fmt::format(fmt::runtime(select), listing));
   }
   const std::vector<SqlResult> results = RunQueries(queries);
   for (size_t index = 0; index < results.size(); ++index) {

@@ -135,6 +135,28 @@ TEST(QuantileSelectionTest, ReportsAMissedBracketAsAnError) {
   ExpectResubmissionError(plan, provide_input);
 }
 
+TEST(InternalErrorTest, ReachesTheRecipientAsAClassOfItsOwn) {
+  TestFederation federation(GetDataSet().catalog.federation);
+  AddSnapshots(GetDataSet(), federation);
+  const BatchPlan plan = CompileBatch(federation.GetCatalog(), {{"query", "SELECT count(*) FROM readings"}},
+                                      {.recipient = "regulator"});
+  const BatchInputs inputs(federation, plan);
+  for (const auto& [error_class, message] : {std::pair(ErrorClass::kInternal, "internal error"),
+                                             std::pair(ErrorClass::kOutOfRange, "out of range"),
+                                             std::pair(ErrorClass::kBoundExceeded, "exceeds the bound")}) {
+    const auto provide_input = [&](size_t input_id, size_t partition, const Operation& input) {
+      if (!std::holds_alternative<ErrorInput>(plan.inputs[input_id]))
+        return inputs.GetInput(input_id, partition, input.bit_width);
+      return MakeColumn(std::vector<BigInt>(input.shape.row_count, 1 << static_cast<int>(error_class)),
+                        input.bit_width);
+    };
+    const Answer answer =
+        DecodeAnswer(plan.queries.front().columns, RunProgram(plan.program, provide_input).outputs.front());
+    EXPECT_THAT(answer.error, testing::Optional(HasSubstr(message)));
+    EXPECT_THAT(answer.rows.rows, testing::IsEmpty());
+  }
+}
+
 // An overflow becomes public, so it must not follow from a private error (I6).
 TEST(QuantileSelectionTest, ReportsNoOverflowIfOwnerErrorsEmptyMostPartitions) {
   Federation definition = GetDataSet().catalog.federation;

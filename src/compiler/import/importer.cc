@@ -4,6 +4,7 @@
 #include "compiler/import/aggregate_importer.h"
 #include "compiler/import/bound_groups.h"
 #include "compiler/import/decimal_remainders.h"
+#include "compiler/import/descending_quantiles.h"
 #include "compiler/import/disclosure_rules.h"
 #include "compiler/import/operator_importer.h"
 #include "compiler/import/read_columns.h"
@@ -30,6 +31,7 @@ BoundQuery BindQuery(PublicDatabase& database, const Federation& federation, con
   try {
     const importer::Json syntax_tree = importer::CheckStatement(database, sql);
     importer::Json document = importer::ParseSerializerOutput(database.SerializePlan(sql), sql);
+    importer::CheckDescendingQuantiles(document.at("plans").at(0), syntax_tree);
     importer::MarkDecimalRemainders(document.at("plans").at(0), syntax_tree);
     importer::CorrectGroupKeys(document.at("plans").at(0), sql);
     importer::RestoreListOrders(document.at("plans").at(0));

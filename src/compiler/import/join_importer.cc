@@ -56,9 +56,11 @@ Relation OperatorImporter::ImportJoin(const Json& json, const Requirements& requ
   const bool extends_left = name == "RIGHT" || name == "FULL";
   // The left columns keep their indexes, so a filter on one of them applies to the left input too.
   Relation left = ImportUnorderedChild(json, 0, extends_left ? Requirements() : required);
+  const bool is_subquery = name == "MARK" || name == "SINGLE";
   if (json.at("type") == "LOGICAL_DELIM_JOIN" || name == "MARK") {
     Relation result = ImportSubqueryJoin(json, left, required);
-    result.order = std::move(left.order);
+    if (is_subquery || !left.is_listing_order) result.order = std::move(left.order);
+    result.is_listing_order = left.is_listing_order;
     return result;
   }
   if (!kTypes.contains(name)) RefuseUnknown(name + " join");
@@ -70,7 +72,12 @@ Relation OperatorImporter::ImportJoin(const Json& json, const Requirements& requ
   // For each outer row of a correlated subquery, its domain has one row.
   const bool has_one_left_row =
       HasAtMostOneRow(left.plan) || json.at("children").at(0).at("type") == "LOGICAL_DELIM_GET";
-  if (has_one_left_row && name == "INNER") result.order = right.order;
+  if (has_one_left_row && name == "INNER") {
+    result.order = right.order;
+    result.is_listing_order = right.is_listing_order;
+  } else if (left.is_listing_order && !HasAtMostOneRow(right.plan)) {
+    result.order.clear();
+  }
   if (extends_left) result.order.clear();
   std::ranges::copy(right.columns, std::back_inserter(result.columns));
   std::vector<ExpressionPtr> conjuncts = ImportComparisons(json, left, right);

@@ -194,10 +194,12 @@ Relation OperatorImporter::ImportValues(const Json& json) {
   const Relation input = ImportUnorderedChild(json, 0);
   std::vector<SqlType> types;
   std::ranges::transform(json.at("expr_types"), std::back_inserter(types), ImportType);
+  types.push_back(kBigintType);
   Values values;
   std::vector<PlanPtr> branches;  // one for each row that is not constant
   for (const Json& row : json.at("expressions")) {
     std::vector<ExpressionPtr> expressions = MakeImporter(input).ImportExpressions(row);
+    expressions.push_back(MakeConstant(BigInt(values.rows.size() + branches.size()), kBigintType));
     if (input.plan->GetIf<Values>() != nullptr &&
         std::ranges::count(expressions, ExpressionKind::kConstant, &Expression::kind) ==
             std::ssize(expressions)) {
@@ -207,7 +209,7 @@ Relation OperatorImporter::ImportValues(const Json& json) {
     }
   }
   if (!values.rows.empty()) branches.push_back(builder_.AddLeaf(std::move(values), types));
-  return MakeRelation(builder_.AddUnion(std::move(branches)));
+  return MakeListing(builder_.AddUnion(std::move(branches)));
 }
 
 Relation OperatorImporter::ImportUnnest(const Json& json) {
@@ -245,7 +247,7 @@ Relation OperatorImporter::ImportFilter(const Json& json) {
       MakeConjunction(MakeImporter(result).ImportExpressions(json.at("expressions")));
   result.plan = MakeFilter(result.plan, MakeConjunction(SplitConjunction(predicate)));
   if (!HasValue(json, "projection_map")) return result;
-  Relation projected{.plan = result.plan, .order = result.order};
+  Relation projected{.plan = result.plan, .order = result.order, .is_listing_order = result.is_listing_order};
   for (const Json& index : json.at("projection_map")) {
     projected.columns.push_back(result.columns.at(index.get<size_t>()));
   }
@@ -353,6 +355,7 @@ Relation OperatorImporter::ImportOrder(const Json& json) {
   CheckKeys(json, {"orders"});
   Relation result = ImportUnorderedChild(json, 0);
   result.order = MakeImporter(result).ImportOrder(json.at("orders"));
+  result.is_listing_order = false;
   result.plan = MakeNode(Sort{result.order}, {result.plan}, result.plan->columns);
   return result;
 }
@@ -367,10 +370,21 @@ Relation OperatorImporter::ImportLimit(const Json& json) {
 
 Relation OperatorImporter::ImportSetOperation(const Json& json) {
   CheckKeys(json, {"column_count", "setop_all", "allow_out_of_order"});
+  std::vector<Relation> children;
+  children.reserve(json.at("children").size());
+  for (size_t index = 0; index < json.at("children").size(); ++index)
+    children.push_back(ImportUnorderedChild(json, index));
+  const auto is_constant_row = [](const PlanPtr& plan) {
+    return HasAtMostOneRow(plan) && ListScannedColumns(plan).empty();
+  };
+  const bool keeps_duplicates = HasValue(json, "setop_all");
+  const bool is_listing = json.at("type") == "LOGICAL_UNION" && keeps_duplicates &&
+                          std::ranges::all_of(children, is_constant_row, &Relation::plan);
   std::vector<PlanPtr> inputs;
-  inputs.reserve(json.at("children").size());
-  for (size_t index = 0; index < json.at("children").size(); ++index) {
-    inputs.push_back(ProjectColumns(ImportUnorderedChild(json, index)));
+  inputs.reserve(children.size());
+  for (Relation& child : children) {
+    if (is_listing) child.columns.push_back(MakeConstant(BigInt(inputs.size()), kBigintType));
+    inputs.push_back(ProjectColumns(child));
   }
   for (const PlanPtr& input : inputs) {
     if (!std::ranges::equal(input->columns, inputs.front()->columns, {}, &PlanColumn::type,
@@ -378,7 +392,7 @@ Relation OperatorImporter::ImportSetOperation(const Json& json) {
       RefuseConstruct("a set operation on the result of list() and another kind of list",
                       "cast both to VARCHAR");
   }
-  const bool keeps_duplicates = HasValue(json, "setop_all");
+  if (is_listing) return MakeListing(builder_.AddUnion(std::move(inputs)));
   if (json.at("type") == "LOGICAL_UNION") {
     const PlanPtr all_rows = builder_.AddUnion(std::move(inputs));
     return MakeRelation(keeps_duplicates ? all_rows : RemoveDuplicates(builder_, all_rows));

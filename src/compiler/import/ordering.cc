@@ -20,10 +20,19 @@ Relation ProjectKeepingOrder(PlanBuilder& builder, const Relation& input,
   for (const SortKey& key : input.order) key_indexes.push_back(FindOrAppend(outputs, key.expression));
   Relation result = MakeRelation(builder.AddProject(input.plan, std::move(outputs)));
   result.order = input.order;
+  result.is_listing_order = input.is_listing_order;
   for (size_t index = 0; index < key_indexes.size(); ++index)
     result.order[index].expression = result.columns[key_indexes[index]];
   result.columns.resize(output_count);
   return result;
+}
+
+Relation MakeListing(PlanPtr plan) {
+  Relation listing = MakeRelation(std::move(plan));
+  listing.order = {{listing.columns.back()}};
+  listing.is_listing_order = true;
+  listing.columns.pop_back();
+  return listing;
 }
 
 PlanPtr RemoveOrder(const PlanPtr& plan) {

@@ -15,6 +15,8 @@ namespace tercet::importer {
 PlanPtr RestoreOrder(const Relation& relation);
 // The relation of `outputs`, which are over `input`. Its plan also outputs the keys of the order of `input`.
 Relation ProjectKeepingOrder(PlanBuilder& builder, const Relation& input, std::vector<ExpressionPtr> outputs);
+// The relation of all but the last column of `plan`, which numbers the rows in the order of their listing.
+Relation MakeListing(PlanPtr plan);
 // Removes the Sort that orders `plan`, unless it has a LIMIT or OFFSET.
 PlanPtr RemoveOrder(const PlanPtr& plan);
 // Merges LIMIT and OFFSET into the Sort that orders `plan`, or adds a Sort without keys.

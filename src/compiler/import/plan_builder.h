@@ -22,6 +22,7 @@ struct Relation {
   std::vector<ExpressionPtr> columns;  // over plan->columns; null for a table's rowid
   // Over plan->columns: the ORDER BY of a subquery, if DuckDB's rows still arrive in it (ordering.h).
   std::vector<SortKey> order;
+  bool is_listing_order = false;  // `order` is that in which the query lists the rows, which no join keeps
 };
 
 struct TypedCall {

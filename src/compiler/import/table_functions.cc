@@ -6,6 +6,7 @@
 
 #include "common/error.h"
 #include "compiler/import/function_allow_list.h"
+#include "compiler/import/ordering.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
 
@@ -60,6 +61,7 @@ Substitution InlineTopProjection(Relation& relation) {
   for (ExpressionPtr& column : relation.columns) {
     if (column != nullptr) column = Substitute(column, definitions);
   }
+  for (SortKey& key : relation.order) key.expression = Substitute(key.expression, definitions);
   return definitions;
 }
 
@@ -92,7 +94,9 @@ Relation ImportRowGenerator(PlanBuilder& builder, PublicDatabase& database, cons
   const ExpressionPtr list =
       name == "unnest" ? arguments.at(0)
                        : MakeFunction(ResolveScalarFunction(name), arguments, ParseType(type.name + "[]"));
-  return MakeRelation(builder.AddLeaf(Values{EvaluateElements(database, list)}, {type}));
+  Values values{EvaluateElements(database, list)};
+  for (size_t index = 0; index < values.rows.size(); ++index) values.rows[index].emplace_back(BigInt(index));
+  return MakeListing(builder.AddLeaf(std::move(values), {type, kBigintType}));
 }
 
 Relation UnnestLists(PlanBuilder& builder, PublicDatabase& database, Relation input,
@@ -114,6 +118,9 @@ Relation UnnestLists(PlanBuilder& builder, PublicDatabase& database, Relation in
       constants.rows[index].push_back(index < list.size() ? list[index]->value : SqlValue());
   }
   const PlanPtr indexes = builder.AddLeaf(std::move(constants), types);
+  input.is_listing_order |= input.order.empty();
+  if (!input.order.empty() || HasAtMostOneRow(input.plan))
+    input.order.push_back({MakeColumn(indexes->columns.front())});
   input.plan = builder.AddJoin(JoinType::kInner, input.plan, indexes, MakeBoolean(true));
   for (size_t list = 0; list < lists.size(); ++list) {
     std::vector<ExpressionPtr> branches;

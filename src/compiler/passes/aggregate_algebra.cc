@@ -100,8 +100,7 @@ ExpressionPtr GetUpperHalf(const ExpressionPtr& real) {
 }
 
 ExpressionPtr TestPositiveSign(const ExpressionPtr& real) {
-  return MakePredicate(Function::kGreaterEqual,
-                       {MakeRealFunction(Function::kDivide, {MakeReal(1), real}), MakeReal(0)});
+  return MakePredicate(Function::kNot, {MakePredicate(Function::kSignbit, {real})});
 }
 
 ExpressionPtr MakeRealFunction(Function function, std::vector<ExpressionPtr> arguments) {

@@ -41,6 +41,9 @@ class CallRewriter {
     return context_.analyzer.GetBounds(input_, expression);
   }
   uint64_t GetPartitionSizeBound() const;
+  // True if the input has at most `max_row_count` rows, and sharing each of them expands no many-to-many
+  // join.
+  bool HasSmallInput(uint64_t max_row_count) const;
   // True if one local subplan has all columns that `expression` reads.
   bool IsLocal(const ExpressionPtr& expression) const;
 

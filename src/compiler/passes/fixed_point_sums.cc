@@ -6,6 +6,7 @@
 #include "compiler/passes/owner_moments.h"
 #include "compiler/passes/place_real_expressions.h"
 #include "compiler/passes/push_expressions.h"
+#include "plan/analysis/nan_sign.h"
 #include "plan/canonical_plan.h"
 #include "plan/verifier.h"
 
@@ -45,9 +46,12 @@ ExpressionPtr RewriteSum(const AggregateCall& call, CallRewriter& rewriter) {
   };
   const ExpressionPtr has_positive = test_infinity(1);
   const ExpressionPtr has_negative = test_infinity(-1);
-  std::vector<ExpressionPtr> branches = {MakeConjunction({has_positive, has_negative}),
-                                         MakeReal(Limits::quiet_NaN()), has_positive,
-                                         MakeReal(Limits::infinity())};
+  ExpressionPtr not_a_number = MakeReal(-Limits::quiet_NaN());
+  if (CanBePositiveNan(value, rewriter.GetNode()->inputs.front())) {
+    not_a_number = MakeCase({test_any(TestPositiveNan(value)), MakeReal(Limits::quiet_NaN()), not_a_number});
+  }
+  std::vector<ExpressionPtr> branches = {MakeConjunction({has_positive, has_negative}), not_a_number,
+                                         has_positive, MakeReal(Limits::infinity())};
   if (bounds.may_be_negative) branches.insert(branches.end(), {has_negative, MakeReal(-Limits::infinity())});
   branches.push_back(sum);
   return MakeCase(std::move(branches));
@@ -74,6 +78,10 @@ FixedPointValue MakeFixedPoint(const ExpressionPtr& value, const CallRewriter& r
 ExpressionPtr MakeRealFromFixedPoint(const FixedPointValue& value) {
   return MakeFunction(Function::kFromFixedPoint, {value.integer, MakeInteger(value.fraction_width)},
                       kDoubleType);
+}
+
+ExpressionPtr TestPositiveNan(const ExpressionPtr& real) {
+  return MakeConjunction({MakePredicate(Function::kIsNan, {real}), TestPositiveSign(real)});
 }
 
 Query SumInFixedPoint(Query query, PlanAnalyzer& analyzer) {

@@ -26,4 +26,6 @@ ExpressionPtr MakeRealFromFixedPoint(const FixedPointValue& value);
 // DuckDB cannot evaluate the result, so this follows OptimizeQuery.
 Query SumInFixedPoint(Query query, PlanAnalyzer& analyzer);
 
+ExpressionPtr TestPositiveNan(const ExpressionPtr& real);
+
 }  // namespace tercet

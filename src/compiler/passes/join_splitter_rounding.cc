@@ -44,9 +44,9 @@ ExpressionPtr JoinSplitter::RestoreNan(const ExpressionPtr& sum, const Factors& 
                                       ? requirements_.at(index).AddMeasure({Function::kSum, other})
                                       : SplitKey(other);
       result = MakeCase(
-          {MakeConjunction({MakePredicate(Function::kIsInf, {value}), test_any_row(Function::kLessEqual),
-                            test_any_row(Function::kGreaterEqual)}),
-           MakeReal(std::numeric_limits<double>::quiet_NaN()), result});
+          {MakeConjunction({MakePredicate(Function::kIsInf, {value}), MakePredicate(Function::kIsInf, {sum}),
+                            test_any_row(Function::kLessEqual), test_any_row(Function::kGreaterEqual)}),
+           MakeReal(-std::numeric_limits<double>::quiet_NaN()), result});
     }
   }
   return result;

@@ -1,10 +1,14 @@
 #include "compiler/passes/moment_rounding.h"
 
 #include <algorithm>
+#include <array>
 
 namespace tercet {
 namespace {
 
+// Numbering shares and sorts every input row, and each further row of a group takes a division in sequence.
+constexpr uint64_t kMaxNumberedRowCount = 1 << 14;
+constexpr uint64_t kMaxNumberedGroupSize = 8;
 // Two operands of this width fit one HUGEINT.
 constexpr size_t kMaxPackedWidth = 63;
 // Half of a DOUBLE's bits times a greater power of ten is inexact.
@@ -32,12 +36,6 @@ ExpressionPtr ComputeCastError(const ExpressionPtr& operand) {
                unit);
 }
 
-// The mean after Welford's update with `value`, the last of `row_count` values.
-ExpressionPtr UpdateMean(const ExpressionPtr& mean, const ExpressionPtr& value, int row_count) {
-  return Apply(Function::kAdd, mean,
-               Apply(Function::kDivide, Apply(Function::kSubtract, value, mean), MakeReal(row_count)));
-}
-
 }  // namespace
 
 MomentRounding::MomentRounding(std::vector<ExpressionPtr> operands, ExpressionPtr filter, ExpressionPtr count,
@@ -45,8 +43,40 @@ MomentRounding::MomentRounding(std::vector<ExpressionPtr> operands, ExpressionPt
     : operands_(std::move(operands)),
       filter_(std::move(filter)),
       count_(std::move(count)),
-      rewriter_(rewriter) {
-  small_group_tests_.push_back(TestCount(Function::kLessEqual, 3));
+      rewriter_(rewriter),
+      has_reals_(operands_.front()->type == kDoubleType) {
+  if (rewriter.CoversPartition() && rewriter.HasSmallInput(kMaxNumberedRowCount)) {
+    AddNumberedRows();
+  } else {
+    AddRowsFromExtremes();
+  }
+  small_group_tests_.push_back(TestCount(Function::kLessEqual, static_cast<int>(values_.front().size())));
+}
+
+void MomentRounding::AddNumberedRows() {
+  std::vector<SortKey> order;
+  order.reserve(operands_.size());
+  for (const ExpressionPtr& operand : operands_) order.push_back({ApplyFilter(operand, filter_)});
+  const ExpressionPtr position = rewriter_.AddPosition({}, order);
+  const uint64_t row_count =
+      std::clamp<uint64_t>(rewriter_.GetPartitionSizeBound(), 1, kMaxNumberedGroupSize);
+  for (const SortKey& key : order) {
+    std::vector<ExpressionPtr>& values = values_.emplace_back();
+    while (values.size() < row_count) {
+      const ExpressionPtr is_selected =
+          MakePredicate(Function::kEqual, {position, MakeInteger(values.size() + 1)});
+      values.push_back(MakeCast(
+          rewriter_.AddCall({Function::kMax, {key.expression}, false, is_selected}, key.expression->type),
+          kDoubleType));
+    }
+  }
+}
+
+void MomentRounding::AddRowsFromExtremes() {
+  // Unlike DOUBLEs, their words have an exact sum.
+  for (ExpressionPtr& operand : operands_) {
+    if (has_reals_) operand = MakeFunction(Function::kToWord, {operand}, kBigintType);
+  }
   const std::vector<ExpressionPtr> least = AddExtremeRow(Function::kMin);
   const std::vector<ExpressionPtr> greatest = AddExtremeRow(Function::kMax);
   for (size_t index = 0; index < operands_.size(); ++index) {
@@ -54,25 +84,31 @@ MomentRounding::MomentRounding(std::vector<ExpressionPtr> operands, ExpressionPt
     const ExpressionPtr middle =
         MakeSum(AddCall(Function::kSum, operands_[index]), MakeNegation(extremes), kHugeintType);
     const auto convert = [&](const ExpressionPtr& unscaled) {
-      return MakeCast(ConvertUnscaled(unscaled, operands_[index]->type), kDoubleType);
+      const ExpressionPtr value = ConvertUnscaled(unscaled, operands_[index]->type);
+      return has_reals_ ? MakeFunction(Function::kFromWord, {value}, kDoubleType)
+                        : MakeCast(value, kDoubleType);
     };
-    values_.push_back({convert(least[index]), convert(greatest[index]), convert(middle)});
+    values_.push_back(
+        {convert(least[index]), convert(greatest[index]),
+         convert(has_reals_ ? MakeCase({TestCount(Function::kEqual, 3), middle, MakeInteger(0, kHugeintType)})
+                            : middle)});
   }
+}
+
+ExpressionPtr MomentRounding::ComputeSmallCoMoment(size_t left_index, size_t right_index) const {
+  std::vector<ExpressionPtr> arguments = {count_};
+  for (size_t row = 0; row < values_.front().size(); ++row)
+    arguments.insert(arguments.end(), {values_[left_index][row], values_[right_index][row]});
+  ExpressionPtr co_moment = MakeFunction(Function::kWelfordCoMoment, std::move(arguments), kDoubleType);
+  if (!has_reals_ || left_index != right_index) return co_moment;
+  // The variance of one value is 0, even if that is not finite.
+  return MakeCase({TestCount(Function::kEqual, 1), MakeReal(0), co_moment});
 }
 
 ExpressionPtr MomentRounding::RoundCovariance(size_t left_index, size_t right_index,
                                               const ExpressionPtr& covariance,
                                               const ExpressionPtr& degrees) const {
-  const auto& y = values_[left_index];
-  const auto& x = values_[right_index];
-  const ExpressionPtr y_mean = UpdateMean(y[0], y[1], 2);
-  const ExpressionPtr of_two_rows =
-      MultiplyAll({Apply(Function::kSubtract, x[1], x[0]), Apply(Function::kSubtract, y[1], y_mean)});
-  const ExpressionPtr increment =
-      MultiplyAll({Apply(Function::kSubtract, x[2], UpdateMean(x[0], x[1], 2)),
-                   Apply(Function::kSubtract, y[2], UpdateMean(y_mean, y[2], 3))});
-  const ExpressionPtr co_moment =
-      Apply(Function::kAdd, of_two_rows, MakeCase({TestCount(Function::kEqual, 3), increment, MakeReal(0)}));
+  const ExpressionPtr co_moment = ComputeSmallCoMoment(left_index, right_index);
   ExpressionPtr corrected = covariance;
   if (const ExpressionPtr cast_effect = AddCastEffect(left_index, right_index)) {
     const ExpressionPtr effect = Apply(Function::kDivide, cast_effect, degrees);
@@ -82,17 +118,20 @@ ExpressionPtr MomentRounding::RoundCovariance(size_t left_index, size_t right_in
         MakePredicate(Function::kLess, {MakeRealFunction(Function::kAbs, {effect}), limit});
     corrected = Apply(Function::kAdd, covariance, MakeCase({is_accurate, effect, MakeReal(0)}));
   }
-  return MakeCase(
-      {MakeConjunction(small_group_tests_), Apply(Function::kDivide, co_moment, degrees), corrected});
+  return MakeCase({TestSmallGroup(), Apply(Function::kDivide, co_moment, degrees), corrected});
+}
+
+ExpressionPtr MomentRounding::ComputeSmallMean(size_t index) const {
+  const auto& values = values_[index];
+  ExpressionPtr sum = values[0];
+  for (int row = 1; row < std::ssize(values); ++row)
+    sum = Apply(Function::kAdd, sum,
+                MakeCase({TestCount(Function::kGreater, row), values.at(row), MakeReal(0)}));
+  return Apply(Function::kDivide, sum, count_);
 }
 
 ExpressionPtr MomentRounding::RoundMean(size_t index, const ExpressionPtr& mean) const {
-  const auto& values = values_[index];
-  ExpressionPtr sum = values[0];
-  for (const int row : {1, 2})
-    sum = Apply(Function::kAdd, sum,
-                MakeCase({TestCount(Function::kGreater, row), values.at(row), MakeReal(0)}));
-  return MakeCase({MakeConjunction(small_group_tests_), Apply(Function::kDivide, sum, count_), mean});
+  return MakeCase({TestSmallGroup(), ComputeSmallMean(index), mean});
 }
 
 ExpressionPtr MomentRounding::AddCall(Function function, const ExpressionPtr& argument) const {
@@ -102,6 +141,7 @@ ExpressionPtr MomentRounding::AddCall(Function function, const ExpressionPtr& ar
 
 std::vector<ExpressionPtr> MomentRounding::AddExtremeRow(Function extreme) {
   if (operands_.size() == 1) return {AddCall(extreme, operands_.front())};
+  if (has_reals_) return AddExtremeWords(extreme);
   // Each operand is a digit of one integer. One that is too wide is clamped to a digit that marks it.
   const BigInt base = GetPowerOfTwo(kMaxPackedWidth);
   std::array<BigInt, 2> offsets;
@@ -135,6 +175,21 @@ std::vector<ExpressionPtr> MomentRounding::AddExtremeRow(Function extreme) {
                                         MakeInteger(offsets.at(index), kHugeintType)}));
   }
   return values;
+}
+
+std::vector<ExpressionPtr> MomentRounding::AddExtremeWords(Function extreme) const {
+  // The two signed digits fill a HUGEINT. No word is -2^63, which is that of -0.0.
+  const BigInt base = GetPowerOfTwo(64);
+  const ExpressionPtr upper =
+      ApplyToInteger(Function::kGreatest, ConvertUnscaled(operands_[0], kHugeintType), 1 - base / 2);
+  const ExpressionPtr row =
+      AddCall(extreme, MakeSum(ApplyToInteger(Function::kExactMultiply, upper, base),
+                               ApplyToInteger(Function::kExactAdd, operands_[1], base / 2), kHugeintType));
+  const ExpressionPtr lower = ApplyToInteger(
+      Function::kModulo,
+      ApplyToInteger(Function::kExactAdd, ApplyToInteger(Function::kModulo, row, base), base), base);
+  return {ApplyToInteger(Function::kIntegerDivide, MakeSum(row, MakeNegation(lower), kHugeintType), base),
+          ApplyToInteger(Function::kExactAdd, lower, -base / 2)};
 }
 
 ExpressionPtr MomentRounding::AddCastEffect(size_t left_index, size_t right_index) const {

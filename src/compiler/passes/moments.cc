@@ -30,11 +30,12 @@ bool HasExactOperands(const AggregateCall& call) {
       call.arguments, [](const ExpressionPtr& argument) { return FindExactOperand(argument) != nullptr; });
 }
 
-// True if MomentRounding applies. The extremes of an operand that reads two inputs of a join would make
-// owners share every row.
+// True if MomentRounding applies. Unless an owner has the operands, it costs kilobytes for each input row.
 bool FollowsRoundings(const AggregateCall& call, const CallRewriter& rewriter) {
-  return rewriter.IsRoundingSensitive() && call.function != Function::kRegrCount && HasExactOperands(call) &&
-         rewriter.IsLocal(MakeFunction(call.function, call.arguments, kDoubleType));
+  constexpr uint64_t kMaxSecretRowCount = 1 << 22;
+  return rewriter.IsRoundingSensitive() && call.function != Function::kRegrCount &&
+         (rewriter.IsLocal(MakeFunction(call.function, call.arguments, kDoubleType)) ||
+          rewriter.HasSmallInput(kMaxSecretRowCount));
 }
 
 size_t CountOperands(Function function) {
@@ -62,7 +63,7 @@ class Moments {
     const AggregateCall count{Function::kCount, {arguments_.front()}, false, filter_};
     count_ = weight_ ? FinishCall(count, AddSum(MakeInteger(1)), kBigintType)
                      : rewriter.AddCall(count, kBigintType);
-    if (!weight_ && FollowsRoundings(call, rewriter))
+    if (!weight_ && IsExact() && FollowsRoundings(call, rewriter))
       rounding_.emplace(arguments_, filter_, count_, rewriter);
   }
 
@@ -125,11 +126,27 @@ class Moments {
     }
     if (reals.empty()) return sum;
     if (weight_) reals.push_back(covariances_[factors.front() + factors.back()]);
+    const ExpressionPtr nonfinite_result = ComputeNonfiniteResult(factors);
     for (ExpressionPtr& real : reals) real = MakePredicate(Function::kIsFinite, {real});
     const ExpressionPtr are_finite =
         rewriter_.AddCall({Function::kBoolAnd, {MakeConjunction(reals)}, false, filter_}, kBooleanType);
-    return MakeCase({are_finite, MakeRealFromFixedPoint({sum, fraction_width}),
-                     MakeReal(std::numeric_limits<double>::quiet_NaN())});
+    return MakeCase({are_finite, MakeRealFromFixedPoint({sum, fraction_width}), nonfinite_result});
+  }
+
+  // DuckDB's variance of one row is 0. Its covariance is a negative NaN, unless an operand is a positive one.
+  ExpressionPtr ComputeNonfiniteResult(const std::vector<size_t>& factors) const {
+    constexpr double kNan = std::numeric_limits<double>::quiet_NaN();
+    if (factors.size() == 1) return MakeReal(kNan);
+    if (factors.front() == factors.back())
+      return MakeCase(
+          {MakePredicate(Function::kEqual, {count_, MakeInteger(1)}), MakeReal(0), MakeReal(kNan)});
+    std::vector<ExpressionPtr> tests;
+    for (const ExpressionPtr& argument : arguments_) {
+      if (argument->type == kDoubleType) tests.push_back(TestPositiveNan(argument));
+    }
+    const ExpressionPtr has_positive_nan = rewriter_.AddCall(
+        {Function::kBoolOr, {MakePredicate(Function::kOr, tests)}, false, filter_}, kBooleanType);
+    return MakeCase({has_positive_nan, MakeReal(kNan), MakeReal(-kNan)});
   }
 
   CallRewriter& rewriter_;
@@ -142,6 +159,31 @@ class Moments {
   ExpressionPtr filter_;
   ExpressionPtr count_;
   std::optional<MomentRounding> rounding_;
+};
+
+// The moments of DOUBLE operands in a group for which TestSmallGroup() holds.
+class SmallGroupMoments {
+ public:
+  SmallGroupMoments(const AggregateCall& call, CallRewriter& rewriter)
+      : count_(rewriter.AddCall({Function::kCount, {call.arguments.front()}, false, MakeMomentFilter(call)},
+                                kBigintType)),
+        rounding_(call.arguments, MakeMomentFilter(call), count_, rewriter) {}
+
+  ExpressionPtr TestSmallGroup() const { return rounding_.TestSmallGroup(); }
+  const ExpressionPtr& GetCount() const { return count_; }
+  static bool IsExact() { return false; }
+  static bool IsRoundingSensitive() { return true; }
+  ExpressionPtr ComputeMean(size_t index) const { return rounding_.ComputeSmallMean(index); }
+
+  ExpressionPtr ComputeCovariance(size_t left_index, size_t right_index, int lost_degrees = 0) const {
+    const ExpressionPtr degrees = MakeSum(count_, MakeInteger(-lost_degrees), kBigintType);
+    return ApplyFilter(Divide(rounding_.ComputeSmallCoMoment(left_index, right_index), degrees),
+                       MakePredicate(Function::kGreater, {degrees, MakeInteger(0)}));
+  }
+
+ private:
+  ExpressionPtr count_;
+  MomentRounding rounding_;
 };
 
 ExpressionPtr Add(const ExpressionPtr& left, const ExpressionPtr& right) {
@@ -193,7 +235,8 @@ ExpressionPtr DecomposeShape(const AggregateCall& call, CallRewriter& rewriter) 
        Divide(MultiplyAll({shift_count(-1), excess}), MultiplyAll({shift_count(-2), shift_count(-3)}))});
 }
 
-ExpressionPtr DecomposeRegression(Function function, const Moments& moments) {
+template <typename AnyMoments>
+ExpressionPtr DecomposeRegression(Function function, const AnyMoments& moments) {
   const ExpressionPtr null = MakeConstant({}, kDoubleType);
   const ExpressionPtr not_a_number = MakeReal(std::numeric_limits<double>::quiet_NaN());
   const ExpressionPtr covariance = moments.ComputeCovariance(0, 1);
@@ -203,7 +246,10 @@ ExpressionPtr DecomposeRegression(Function function, const Moments& moments) {
   if (function == Function::kRegrIntercept) {
     const ExpressionPtr y_mean = moments.ComputeMean(0);
     return MakeCase(
-        {TestZero(x_variance), null,
+        {moments.IsExact()
+             ? TestZero(x_variance)
+             : MakePredicate(Function::kOr, {TestZero(x_variance), MakePredicate(Function::kIsNan, {slope})}),
+         null,
          MakeRealFunction(Function::kSubtract,
                           {y_mean, MakeRealFunction(Function::kMultiply, {slope, moments.ComputeMean(1)})})});
   }
@@ -224,7 +270,9 @@ ExpressionPtr DecomposeRegression(Function function, const Moments& moments) {
                    Divide(covariance, MakeRealFunction(Function::kSqrt, {variances}))});
 }
 
-ExpressionPtr FinishMoment(Function function, const Moments& moments) {
+// `moments` is a Moments or a SmallGroupMoments.
+template <typename AnyMoments>
+ExpressionPtr FinishMoment(Function function, const AnyMoments& moments) {
   if (function == Function::kRegrCount) return moments.GetCount();
   if (HasProperty(function, FunctionProperty::kRegression)) return DecomposeRegression(function, moments);
   const ExpressionPtr covariance = moments.ComputeCovariance(
@@ -252,8 +300,12 @@ ExpressionPtr DecomposeMoment(const AggregateCall& call, CallRewriter& rewriter)
   const Function function = call.function;
   if (function == Function::kSkewness || function == Function::kKurtosis)
     return DecomposeShape(call, rewriter);
-  if (!HasExactOperands(call) && function != Function::kRegrCount) return nullptr;
-  return FinishMoment(function, Moments(call, rewriter));
+  if (HasExactOperands(call) || function == Function::kRegrCount)
+    return FinishMoment(function, Moments(call, rewriter));
+  if (!FollowsRoundings(call, rewriter)) return nullptr;
+  const SmallGroupMoments moments(call, rewriter);
+  return MakeCase(
+      {moments.TestSmallGroup(), FinishMoment(function, moments), rewriter.AddCall(call, kDoubleType)});
 }
 
 ExpressionPtr RoundPairsLikeDuckDb(const AggregateCall& call, const ExpressionPtr& result,

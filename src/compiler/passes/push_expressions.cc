@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "compiler/passes/defer_string_errors.h"
 #include "compiler/passes/deferred_errors.h"
 #include "compiler/passes/move_pair_filters.h"
 #include "compiler/passes/null_padding.h"
@@ -312,12 +313,13 @@ PlanPtr PushExpressions(const PlanPtr& plan, PassContext& context) {
   BarrierPushes barrier_pushes;
   const PlanPtr pushed = TransformBottomUp(
       tested, [&](const PlanPtr& node) { return PushFromNode(node, false, barrier_pushes, context); });
-  return PushIntoAllCopies(pushed, barrier_pushes, context);
+  return DeferCapacityErrors(PushIntoAllCopies(pushed, barrier_pushes, context), context);
 }
 
 PlanPtr PushFailingExpressions(const PlanPtr& plan, PassContext& context) {
   return TransformBottomUp(
-      context.RewriteSecretNodes<Aggregate>(plan, ExtractGuardedFilters), [&](const PlanPtr& node) {
+      context.RewriteSecretNodes<Aggregate>(FilterBeforeCapacityTests(plan, context), ExtractGuardedFilters),
+      [&](const PlanPtr& node) {
         BarrierPushes barrier_pushes;
         const PlanPtr pushed = PushFromNode(node, true, barrier_pushes, context);
         return pushed != node && node->GetIf<Aggregate>() != nullptr ? CountFailedRows(pushed, context)

@@ -35,6 +35,26 @@ PlanPtr WidenScans(const PlanPtr& plan, PassContext& context) {
   });
 }
 
+// Gives the groups of an Aggregate an order that does not depend on the query's.
+PlanPtr SortGroups(const PlanPtr& node) {
+  const auto* aggregate = node->GetIf<Aggregate>();
+  if (aggregate == nullptr) return node;
+  Substitution indexes;
+  for (const PlanColumn& column : node->inputs.front()->columns)
+    indexes.emplace(column.id, MakeColumn(indexes.size(), column.type));
+  std::multimap<std::string, size_t> group_indexes;  // by fingerprint
+  for (const ExpressionPtr& group : aggregate->groups)
+    group_indexes.emplace(GetFingerprint(Substitute(group, indexes)), group_indexes.size());
+  Aggregate sorted = *aggregate;
+  sorted.groups.clear();
+  std::vector<PlanColumn> columns = node->columns;
+  for (const size_t index : group_indexes | std::views::values) {
+    columns[sorted.groups.size()] = node->columns[index];
+    sorted.groups.push_back(aggregate->groups[index]);
+  }
+  return MakeNode(std::move(sorted), node->inputs, std::move(columns));
+}
+
 bool CanHaveSeveralResults(const PlanPtr& node) {
   if (const auto* sort = node->GetIf<Sort>()) return sort->limit || sort->offset > 0;
   const auto* window = node->GetIf<Window>();
@@ -185,7 +205,7 @@ class GraphUnfolder {
 PlanPtr UnifyRepeatedSubplans(const PlanPtr& original, PassContext& context) {
   PlanPtr plan = DeterminePublicResults(original, context);
   if (std::ranges::count_if(ListNodes(plan), CanHaveSeveralResults) < 2) return plan;
-  const PlanPtr wide_plan = WidenScans(plan, context);
+  const PlanPtr wide_plan = TransformBottomUp(WidenScans(plan, context), SortGroups);
   CopyMerger merger(wide_plan, context);
   if (!merger.HasCopies()) return plan;
   // Pruning leaves each shared node the columns that any of its parents needs.

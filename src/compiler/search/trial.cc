@@ -36,6 +36,10 @@ void CheckLimits(const Limits& limits, const QueryCost& cost, const std::vector<
   check("max_rounds", cost.rounds, limits.max_rounds);
 }
 
+std::string DescribeInternalError(const std::exception& error) {
+  return fmt::format("the compiler failed; please report this query: {}", error.what());
+}
+
 // The alternatives that affect a KeyedQuery.
 auto SelectPlanAlternatives(const Decisions& decisions) {
   const Alternatives& alternatives = decisions.GetAlternatives();
@@ -95,7 +99,11 @@ std::optional<std::string> CatchRefusal(const std::function<void()>& step) {
   } catch (const UserError& error) {
     return error.what();
   } catch (const std::logic_error& error) {
-    return fmt::format("the compiler failed; please report this query: {}", error.what());
+    return DescribeInternalError(error);
+  } catch (const std::bad_optional_access& error) {
+    return DescribeInternalError(error);
+  } catch (const std::bad_variant_access& error) {
+    return DescribeInternalError(error);
   }
 }
 

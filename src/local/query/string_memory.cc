@@ -14,6 +14,8 @@ namespace {
 constexpr double kVectorRows = 2048;
 // A vector of such strings has 32 MiB.
 constexpr double kMaxUnmeasuredLength = 16 << 10;
+// Of all unmeasured calls of a statement, whose vectors DuckDB holds at once.
+constexpr double kMaxUnmeasuredTotalLength = 4 * kMaxUnmeasuredLength;
 // Of the text of a number or a date.
 constexpr double kMaxScalarLength = 64;
 constexpr double kUnboundedLength = std::numeric_limits<double>::infinity();
@@ -187,7 +189,7 @@ std::vector<PlanPtr> StringMeasurements::ListPlans(const PlanPtr& node) {
 }
 
 double StringMeasurements::BoundLength(const ExpressionPtr& expression,
-                                       std::vector<ExpressionPtr>& long_calls) const {
+                                       std::vector<ExpressionPtr>& long_calls) {
   std::vector<double> lengths;
   double total_length = 1;
   for (const ExpressionPtr& operand : expression->arguments) {
@@ -216,15 +218,24 @@ double StringMeasurements::BoundLength(const ExpressionPtr& expression,
                                                : kUnboundedLength;
   }
   double length = std::max(total_length * factor, max_length);
+  double counted_length = length;  // omits widths below 100
   if (IsFormatting(expression)) {
+    static const std::regex kLongWidth("[0-9]{3}");
     static const std::regex kPattern(std::string(kWideSpecifier) + "|" + kDynamicSpecifier);
     const auto* format = std::get_if<std::string>(&expression->arguments[0]->value);
     const bool is_narrow = format != nullptr && format->size() <= kMaxInspectedFormatLength &&
                            !std::regex_search(*format, kPattern);
     length =
         is_narrow ? length + kMaxNarrowWidth * static_cast<double>(lengths.size() - 1) : kUnboundedLength;
+    if (is_narrow && std::regex_search(*format, kLongWidth)) counted_length = length;
   }
-  if (length > kMaxUnmeasuredLength) FindOrAppend(long_calls, expression);
+  if (unmeasured_calls_.contains(expression)) return length;
+  if (length > kMaxUnmeasuredLength || unmeasured_length_ + counted_length > kMaxUnmeasuredTotalLength) {
+    FindOrAppend(long_calls, expression);
+  } else {
+    unmeasured_calls_.insert(expression);
+    unmeasured_length_ += counted_length;
+  }
   return length;
 }
 

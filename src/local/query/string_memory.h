@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "local/query/size_estimator.h"
@@ -24,11 +25,13 @@ class StringMeasurements {
  private:
   // Appends the calls that can exceed their operands and be long, or that compare long operands, to
   // `long_calls`, inner ones first.
-  double BoundLength(const ExpressionPtr& expression, std::vector<ExpressionPtr>& long_calls) const;
+  double BoundLength(const ExpressionPtr& expression, std::vector<ExpressionPtr>& long_calls);
   void BoundOutputs(const PlanPtr& node);
 
   const OwnerData& data_;
   std::map<ColumnId, double> lengths_;  // upper bounds, in bytes
+  std::set<ExpressionPtr> unmeasured_calls_;
+  double unmeasured_length_ = 0;  // the sum of their results' bounds
 };
 
 }  // namespace tercet

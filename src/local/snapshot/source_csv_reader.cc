@@ -100,6 +100,7 @@ class RowWriter {
   // Returns the number of rows.
   uint64_t FinishFile() {
     checker_.CheckSurplusFields();
+    checker_.CheckQuoting();
     WriteRowGroup();
     writer_.WriteFooter();
     return row_count_;

@@ -54,6 +54,10 @@ void CsvRecordChecker::CheckRecord(const CsvRecord& record) {
                                 record.line_number,
                                 file_.csv_format.has_no_header ? ", or omit --no-header" : ""));
   }
+  if (!uses_quotes_ && std::ranges::any_of(record.fields, &CsvField::is_quoted)) {
+    uses_quotes_ = !MayBeSeveralRows(record);
+    if (quoted_record_count_++ == 0) ambiguous_quote_line_ = record.line_number;
+  }
   if (record_count_++ == 0) {
     first_line_number_ = record.line_number;
     first_field_count_ = field_count;
@@ -73,6 +77,40 @@ void CsvRecordChecker::CheckSurplusFields() const {
                                  (IsTextField(field_columns_.size() - 1) && !has_null_surplus_field_);
   if (may_be_last_value && (!has_unsplit_record_ || record_count_ == 1))
     FailFieldCount(first_line_number_, first_field_count_);
+}
+
+// In a file without quoting, one value may start with a quote and a later one end with it.
+void CsvRecordChecker::CheckQuoting() const {
+  const bool are_most_quoted = quoted_record_count_ > 1 && 2 * quoted_record_count_ > record_count_;
+  if (uses_quotes_ || quoted_record_count_ == 0 || are_most_quoted) return;
+  throw UserError(
+      fmt::format("{}: line {} opens a quote that encloses further rows; quote each value that contains a "
+                  "quote, or state --escape '\"' if those lines are one value",
+                  file_.path, ambiguous_quote_line_));
+}
+
+bool CsvRecordChecker::MayBeSeveralRows(const CsvRecord& record) const {
+  std::string text;
+  for (const CsvField& field : record.fields) text.append(field.text).append(layout_.separator);
+  text.resize(text.size() - layout_.separator.size());
+  std::ranges::replace(text, '\r', '\n');
+  if (field_columns_.size() < 2 || text.find('\n') == std::string::npos) return false;
+  return std::ranges::all_of(std::views::split(text, '\n'), [&](const auto& line) {
+    return line.empty() || MayBeUnquotedRow({line.begin(), line.end()});
+  });
+}
+
+bool CsvRecordChecker::MayBeUnquotedRow(std::string_view line) const {
+  size_t index = 0;
+  for (const auto field : std::views::split(line, layout_.separator)) {
+    if (index == field_columns_.size()) return false;
+    const ColumnDefinition* column = field_columns_[index++];
+    const std::string_view text = TrimSpaces({field.begin(), field.end()});
+    if (column != nullptr && (IsNumberType(column->type) || IsTemporal(column->type)) && !text.empty() &&
+        text != file_.csv_format.null_text && text.find_first_of(kDigits) == std::string_view::npos)
+      return false;
+  }
+  return index == field_columns_.size();
 }
 
 // A concatenated file may have its columns in another order. In a file of one field, its name can be a value.

@@ -21,9 +21,12 @@ class CsvRecordChecker {
   void CheckRecord(const CsvRecord& record);
   // After the last record.
   void CheckSurplusFields() const;
+  void CheckQuoting() const;
 
  private:
   bool IsHeader(const CsvRecord& record) const;
+  bool MayBeSeveralRows(const CsvRecord& record) const;
+  bool MayBeUnquotedRow(std::string_view line) const;
   bool MayHaveSplitValue(const CsvRecord& record) const;
   bool MayBeSplitNumber(const CsvRecord& record, size_t field) const;
   bool MayBeSplitText(const CsvRecord& record, size_t field) const;
@@ -34,6 +37,9 @@ class CsvRecordChecker {
   const CsvLayout& layout_;
   std::vector<const ColumnDefinition*> field_columns_;  // by field; null for one that the table lacks
   std::set<std::string> field_names_;
+  uint64_t ambiguous_quote_line_ = 0;  // of the first record that MayBeSeveralRows
+  uint64_t quoted_record_count_ = 0;   // until `uses_quotes_` is set
+  bool uses_quotes_ = layout_.is_header_quoted || !file_.csv_format.escape.empty();
   uint64_t record_count_ = 0;
   uint64_t first_line_number_ = 0;
   size_t first_field_count_ = 0;

@@ -34,6 +34,20 @@ fs::file_type GetFileType(const fs::path& path) {
   return type;
 }
 
+// The log is in the table's directory, above those of its partitions.
+void CheckTableLog(fs::path directory) {
+  for (directory = (fs::absolute(directory) / "").lexically_normal().parent_path();;
+       directory = directory.parent_path()) {
+    for (const char* name : kTableLogNames) {
+      if (GetFileType(directory / name) == fs::file_type::not_found) continue;
+      throw UserError(fmt::format(
+          "{} has the table log {}, so some of its files may be obsolete; export the table as plain Parquet",
+          directory.string(), name));
+    }
+    if (directory.filename().native().find('=') == std::string::npos) return;
+  }
+}
+
 // Sorted, and without markers.
 std::vector<std::string> ListNames(const fs::path& directory) {
   std::vector<std::string> names;
@@ -44,14 +58,10 @@ std::vector<std::string> ListNames(const fs::path& directory) {
     if (name == "_temporary")
       throw UserError(fmt::format("{} has the subdirectory _temporary, so its export has not finished",
                                   directory.string()));
-    if (std::ranges::count(kTableLogNames, name) > 0) {
-      throw UserError(fmt::format(
-          "{} has the table log {}, so some of its files may be obsolete; export the table as plain Parquet",
-          directory.string(), name));
-    }
     if (!IsMarker(name)) names.push_back(name);
   }
   if (error) FailSourceRead(directory, error);
+  CheckTableLog(directory);
   std::ranges::sort(names);
   return names;
 }

@@ -161,9 +161,10 @@ Word PackDouble(CircuitBuilder& builder, const Float& value) {
                            {builder.And(value.sign, CircuitBuilder::Not(value.is_nan))}});
 }
 
-Word GetDoubleOrderKey(CircuitBuilder& builder, const Word& bits, bool may_be_subnormal) {
+Word GetDoubleOrderKey(CircuitBuilder& builder, const Word& bits, bool may_be_subnormal, bool may_be_nan) {
+  const Float value = UnpackDouble(builder, bits, may_be_subnormal);
   const Wire is_negative =
-      builder.And(bits.back(), CircuitBuilder::Not(UnpackDouble(builder, bits, may_be_subnormal).is_zero));
+      may_be_nan ? TestNegative(builder, value) : builder.And(value.sign, CircuitBuilder::Not(value.is_zero));
   const Word magnitude = SliceWord(bits, 0, bits.size() - 1);
   return ConcatenateWords({XorWords(builder, magnitude, Word(magnitude.size(), is_negative)),
                            {CircuitBuilder::Not(is_negative)}});

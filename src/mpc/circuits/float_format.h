@@ -50,9 +50,10 @@ Float MakeConstantFloat(double value);
 Float UnpackDouble(CircuitBuilder& builder, const Word& bits, bool may_be_subnormal = true);
 // `value` has kDoublePrecision. Every NaN becomes the same quiet NaN.
 Word PackDouble(CircuitBuilder& builder, const Float& value);
-// An unsigned word that orders binary64 words as SQL does: -0 equals 0, and NaN, which must be canonical, is
-// greatest.
-Word GetDoubleOrderKey(CircuitBuilder& builder, const Word& bits, bool may_be_subnormal = true);
+// An unsigned word that orders binary64 words as SQL does: -0 equals 0, and NaN, which must have no payload,
+// is greatest with either sign.
+Word GetDoubleOrderKey(CircuitBuilder& builder, const Word& bits, bool may_be_subnormal = true,
+                       bool may_be_nan = true);
 
 // Removes at most `max_shift` leading zeros of the significand, and lowers the exponent accordingly.
 Float NormalizeFloat(CircuitBuilder& builder, Float value, size_t max_shift);

@@ -15,15 +15,16 @@ bool IsNeverPositiveNan(const ExpressionPtr& expression, const ColumnSet& column
   if (IsColumn(expression)) return columns.contains(expression->column);
   if (IsConstant(expression)) {
     const auto* real = std::get_if<double>(&expression->value);
-    return expression->type == kDoubleType && (real == nullptr || !std::isnan(*real));
+    return expression->type == kDoubleType && (real == nullptr || !std::isnan(*real) || std::signbit(*real));
   }
   const bool keeps_sign =
       expression->kind != ExpressionKind::kFunction ||
       (IsCallOf(expression, {Function::kSubtract}) && expression->arguments.size() == 2) ||
-      IsCallOf(expression,
-               {Function::kAdd, Function::kMultiply, Function::kDivide, Function::kModulo, Function::kRound,
-                Function::kTrunc, Function::kFloor, Function::kCeil, Function::kSqrt, Function::kCoalesce,
-                Function::kLeast, Function::kGreatest, Function::kFinishAverage});
+      IsCallOf(expression, {Function::kAdd, Function::kMultiply, Function::kDivide, Function::kModulo,
+                            Function::kRound, Function::kTrunc, Function::kFloor, Function::kCeil,
+                            Function::kSqrt, Function::kCoalesce, Function::kLeast, Function::kGreatest,
+                            Function::kFinishAverage, Function::kLn, Function::kLog2, Function::kLog10,
+                            Function::kLog, Function::kExp, Function::kFromFixedPoint});
   if (IsCallOf(expression, {Function::kSubtract, Function::kAbs}) && !keeps_sign)
     return FindCastOperand(expression->arguments.front()) != nullptr;
   return keeps_sign && std::ranges::all_of(expression->arguments, [&](const ExpressionPtr& argument) {
@@ -65,6 +66,10 @@ ColumnSet FindNegativeNanColumns(const PlanPtr& root) {
     }
   }
   return results.at(root);
+}
+
+bool CanBePositiveNan(const ExpressionPtr& expression, const PlanPtr& input) {
+  return !IsNeverPositiveNan(expression, FindNegativeNanColumns(input));
 }
 
 }  // namespace tercet

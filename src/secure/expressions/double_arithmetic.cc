@@ -303,7 +303,9 @@ DoubleTerm MakeAverageTerm(const RowOperations& rows, const SecretValue& sum, co
   DoubleTerm average;
   if (sum.type.kind == TypeKind::kDouble) {
     const DoubleTerm divisor = MakeDoubleTerm(rows, count);
-    average = DivideDoubleTerms(rows, MakeDoubleTerm(rows, sum), divisor);
+    const DoubleTerm dividend = MakeDoubleTerm(rows, sum);
+    average = DivideDoubleTerms(rows, dividend, divisor);
+    average.is_positive_nan = dividend.is_positive_nan;
   } else {
     average = AverageExactSum(rows, sum, count, argument_type);
   }

@@ -10,6 +10,7 @@
 #include "mpc/circuits/trigonometric_functions.h"
 #include "secure/expressions/elementary_functions.h"
 #include "secure/expressions/exact_functions.h"
+#include "secure/expressions/nan_propagation.h"
 
 namespace tercet {
 namespace {
@@ -230,7 +231,8 @@ bool IsDoubleFunction(const Expression& call) {
 FallibleTerm ApplyDoubleFunction(const RowOperations& rows, const Expression& call,
                                  const std::vector<DoubleTerm>& arguments) {
   const DoubleFunction function = *FindDoubleFunction(call);
-  FallibleTerm result{ApplyOperation(rows, call.function, function, arguments)};
+  FallibleTerm result{PropagateNanSign(rows, call.function, arguments,
+                                       ApplyOperation(rows, call.function, function, arguments))};
   if (function.test_error != nullptr) {
     result.fails = Conjoin(
         result.term.not_null,
@@ -256,7 +258,8 @@ std::optional<SecretValue> ApplyMixedDoubleFunction(const RowOperations& rows, c
   if (const auto rounding = FindRounding(function);
       rounding && arguments.size() == 2 && arguments[1].constant) {
     const int digit_count = static_cast<int>(arguments[1].bounds.range.minimum.get_si());
-    const DoubleTerm rounded = RoundToDigits(rows, term, digit_count, *rounding);
+    const DoubleTerm rounded =
+        PropagateNanSign(rows, function, {term}, RoundToDigits(rows, term, digit_count, *rounding));
     return rows.Restrict(PackDoubleTerm(rows, rounded), arguments[1].not_null);
   }
   if (function != Function::kSign && function != Function::kIsNan && function != Function::kIsInf &&

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "mpc/circuits/integer_circuits.h"
 #include "secure/expressions/exact_arithmetic.h"
@@ -61,7 +62,8 @@ DoubleTerm MakeConstantTerm(double value) {
           .constant = value,
           .planes = MakeConstantOperand(WriteFloat(constant)),
           .split = {MakeConstantOperand(WriteFloatHeader(constant)),
-                    MakeInteger(GetConstantValue(constant.significand).value())}};
+                    MakeInteger(GetConstantValue(constant.significand).value())},
+          .is_positive_nan = {.is_false = !std::isnan(value) || std::signbit(value)}};
 }
 
 DoubleTerm UnpackDoubleTerm(const RowOperations& rows, const SecretValue& value) {
@@ -78,6 +80,10 @@ DoubleTerm UnpackDoubleTerm(const RowOperations& rows, const SecretValue& value)
       },
       bounds, value.not_null);
   term.word = value.bits;
+  if (bounds.may_be_nonfinite) {
+    term.is_positive_nan = rows.Negate(
+        {.terms = {rows.SliceBits(rows.GetBits(value), kFractionWidth + kBiasedExponentWidth, 1)}});
+  }
   return term;
 }
 
@@ -106,7 +112,31 @@ SecretValue PackDoubleTerm(const RowOperations& rows, const DoubleTerm& term) {
                                               [](CircuitBuilder& builder, const auto& values) {
                                                 return PackDouble(builder, values[0]);
                                               });
+  if (!term.word && term.bounds.may_be_nonfinite) value.bits = SetNanSign(rows, *value.bits, term);
   return SimplifyValue(value);
+}
+
+Condition TestNan(const RowOperations& rows, const DoubleTerm& term, bool reads_word) {
+  if (!term.bounds.may_be_nonfinite) return kFalseCondition;
+  return {.terms = {ApplyCircuit(
+              rows, fmt::format("NaN flag {}", reads_word),
+              {reads_word ? CircuitOperand{term.word} : term.split.header},
+              [&](CircuitBuilder& builder, auto words) {
+                return Word{
+                    (reads_word ? UnpackDouble(builder, words[0]) : ReadFloatHeader(words[0], {})).is_nan};
+              })}};
+}
+
+ValueId SetNanSign(const RowOperations& rows, ValueId word, const DoubleTerm& term) {
+  return ApplyCircuit(rows, "NaN sign",
+                      {{word},
+                       GetOperand(rows, TestNan(rows, term, term.word.has_value())),
+                       GetOperand(rows, term.is_positive_nan)},
+                      [](CircuitBuilder& builder, auto words) {
+                        Word result = words[0];
+                        result.back() = builder.Xor(result.back(), builder.And(words[1][0], CircuitBuilder::Not(words[2][0])));
+                        return result;
+                      });
 }
 
 CircuitOperand GetDoubleSortKey(const RowOperations& rows, const SecretValue& value) {
@@ -114,7 +144,7 @@ CircuitOperand GetDoubleSortKey(const RowOperations& rows, const SecretValue& va
   const auto build = [&](CircuitBuilder& builder, std::span<const Word> words) {
     Word bits = words[0];
     if (!bounds.may_be_negative) bits.back() = kFalseWire;
-    return GetDoubleOrderKey(builder, bits, bounds.MayBeSubnormal());
+    return GetDoubleOrderKey(builder, bits, bounds.MayBeSubnormal(), bounds.may_be_nonfinite);
   };
   const CircuitOperand operand = GetOperand(rows, value);
   if (operand.planes)

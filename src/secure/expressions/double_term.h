@@ -34,7 +34,8 @@ struct DoubleTerm {
   CircuitOperand planes;  // of a Float: its header, then its significand without the leading 1
   SplitFloat split;
   Condition not_null;
-  std::optional<ValueId> word;  // the binary64 word, if the term was unpacked from one
+  std::optional<ValueId> word;                  // the binary64 word, if the term was unpacked from one
+  Condition is_positive_nan = kFalseCondition;  // valid only for a NaN, whose sign in `planes` is arbitrary
 };
 
 // `value` is a DOUBLE.
@@ -44,6 +45,10 @@ DoubleTerm MakeConstantTerm(double value);
 DoubleTerm MakeSplitTerm(const RowOperations& rows, const SplitFloat& split, const DoubleBounds& bounds,
                          const Condition& not_null);
 SecretValue PackDoubleTerm(const RowOperations& rows, const DoubleTerm& term);
+// With `reads_word`, it reads term.word, so that the term need not be unpacked.
+Condition TestNan(const RowOperations& rows, const DoubleTerm& term, bool reads_word);
+// `word`, which is that of `term` but with every NaN positive, with the sign of term.is_positive_nan.
+ValueId SetNanSign(const RowOperations& rows, ValueId word, const DoubleTerm& term);
 // See GetDoubleOrderKey. Free for a value that is never negative.
 CircuitOperand GetDoubleSortKey(const RowOperations& rows, const SecretValue& value);
 

@@ -221,7 +221,7 @@ Float ApplySpecialPowers(CircuitBuilder& builder, const Floats& values) {
   const Float& base = values[1];
   const Float& exponent = values[2];
   const Wire is_integral = TestIntegral(builder, exponent, 0);
-  const Wire is_odd = builder.And(is_integral, CircuitBuilder::Not(TestIntegral(builder, exponent, 1)));
+  const Wire is_odd = TestOddInteger(builder, exponent);
   result.sign = builder.And(base.sign, is_odd);
   const Word invalid_terms = {TestNegative(builder, base), CircuitBuilder::Not(base.is_infinite),
                               CircuitBuilder::Not(is_integral)};
@@ -265,6 +265,11 @@ FixedValue ApproximateRoot(const RowOperations& rows, const FixedValue& radicand
 }
 
 }  // namespace
+
+Wire TestOddInteger(CircuitBuilder& builder, const Float& value) {
+  const Wire is_integral = TestIntegral(builder, value, 0);
+  return builder.And(is_integral, CircuitBuilder::Not(TestIntegral(builder, value, 1)));
+}
 
 DoubleTerm ComputeSquareRoot(const RowOperations& rows, const DoubleTerm& value) {
   // An odd exponent doubles the radicand.

@@ -25,4 +25,6 @@ DoubleTerm ComputeLogarithm(const RowOperations& rows, const DoubleTerm& value, 
 DoubleTerm ComputeExponential(const RowOperations& rows, const DoubleTerm& value);
 DoubleTerm ComputePower(const RowOperations& rows, const DoubleTerm& base, const DoubleTerm& exponent);
 
+Wire TestOddInteger(CircuitBuilder& builder, const Float& value);
+
 }  // namespace tercet

@@ -19,6 +19,8 @@
 #include "secure/expressions/step_functions.h"
 #include "secure/expressions/string_functions.h"
 #include "secure/expressions/text_expansion.h"
+#include "secure/expressions/welford.h"
+#include "secure/expressions/word_functions.h"
 #include "secure/value_operations.h"
 
 namespace tercet {
@@ -272,8 +274,9 @@ class Evaluator {
 
   SecretValue ApplyFunction(const Expression& call, const std::vector<SecretValue>& arguments,
                             const Condition& guard) {
-    static constexpr std::array kFamilies = {ApplyLogicFunction, ApplyExactFunction, ApplyMixedDoubleFunction,
-                                             ApplyDateFunction, ApplyStringFunction};
+    static constexpr std::array kFamilies = {ApplyLogicFunction, ApplyExactFunction,
+                                             ApplyWordFunction,  ApplyMixedDoubleFunction,
+                                             ApplyDateFunction,  ApplyStringFunction};
     // A lookup gives a string result a dictionary, which the circuits for strings cannot.
     if (call.type.kind == TypeKind::kVarchar) {
       if (auto result = LookUpCall(call, arguments, guard)) {
@@ -311,7 +314,7 @@ class Evaluator {
       return call.type.kind == TypeKind::kDouble && IsExactNumber(call.arguments[0]->type);
     }
     return call.function == Function::kFinishAverage || call.function == Function::kFromFixedPoint ||
-           IsDoubleFunction(call);
+           call.function == Function::kWelfordCoMoment || IsDoubleFunction(call);
   }
 
   // `expression` has type DOUBLE.
@@ -335,6 +338,23 @@ class Evaluator {
       const std::vector<SecretValue> arguments = EvaluateArguments(call, guard);
       return MakeAverageTerm(rows_, arguments[0], arguments[1], arguments[2].type);
     }
+    if (call.function == Function::kWelfordCoMoment) return EvaluateCoMoment(call, guard);
+    return EvaluateDoubleFunction(call, guard);
+  }
+
+  // The formula of a regression repeats each co-moment several times. Its arguments are aggregates, which
+  // cannot fail here.
+  DoubleTerm EvaluateCoMoment(const Expression& call, const Condition& guard) {
+    const size_t index = FindOrAppend(co_moment_calls_, std::make_shared<const Expression>(call));
+    if (const auto found = co_moments_.find(index); found != co_moments_.end()) return found->second;
+    std::vector<DoubleTerm> values;
+    for (const ExpressionPtr& argument : std::span(call.arguments).subspan(1))
+      values.push_back(EvaluateDoubleTerm(argument, guard));
+    return co_moments_[index] =
+               ComputeWelfordCoMoment(rows_, Evaluate(call.arguments.front(), guard), std::move(values));
+  }
+
+  DoubleTerm EvaluateDoubleFunction(const Expression& call, const Condition& guard) {
     std::vector<DoubleTerm> arguments;
     arguments.reserve(call.arguments.size());
     for (const ExpressionPtr& argument : call.arguments) {
@@ -349,6 +369,8 @@ class Evaluator {
   PublicDatabase& database_;
   const std::map<ColumnId, SecretValue>& columns_;
   std::vector<RowError>& errors_;
+  std::vector<ExpressionPtr> co_moment_calls_;
+  std::map<size_t, DoubleTerm> co_moments_;  // by index in `co_moment_calls_`
 };
 
 }  // namespace

@@ -34,7 +34,7 @@ SecretValue TestMembership(const RowOperations& rows, const std::vector<SecretVa
 // GREATEST or LEAST of two values. A NULL argument is ignored.
 SecretValue SelectExtreme(const RowOperations& rows, const SecretValue& left, const SecretValue& right,
                           bool is_greatest) {
-  if (left.constant && !right.constant) {
+  if (left.constant && !right.constant && left.type != kDoubleType) {
     return SelectExtreme(rows, right, left, is_greatest);
   }
   const Condition is_left_better =
@@ -89,7 +89,10 @@ std::optional<SecretValue> ApplyLogicFunction(const RowOperations& rows, const E
   if (function == Function::kGreatest || function == Function::kLeast) {
     SecretValue result = arguments[0];
     for (size_t index = 1; index < arguments.size(); ++index) {
-      result = SelectExtreme(rows, result, arguments[index], function == Function::kGreatest);
+      // Of equal values, which can be two zeros or NaNs of opposite signs, DuckDB returns the first.
+      const bool is_greatest = function == Function::kGreatest;
+      result = call.type == kDoubleType ? SelectExtreme(rows, arguments[index], result, is_greatest)
+                                        : SelectExtreme(rows, result, arguments[index], is_greatest);
     }
     return result;
   }

@@ -1,6 +1,7 @@
 #include "secure/expressions/step_functions.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cmath>
 #include <deque>
@@ -77,8 +78,9 @@ std::optional<double> EvaluateAt(const ExpressionPtr& expression, std::optional<
   if (IsClamp(expression)) {
     const double limit =
         GetFiniteConstant(expression->arguments[operand == expression->arguments[0] ? 1 : 0]).value();
-    return expression->function == Function::kLeast ? std::min(value.value_or(limit), limit)
-                                                    : std::max(value.value_or(limit), limit);
+    std::array operands = {value.value_or(limit), limit};
+    if (operand != expression->arguments[0]) std::ranges::reverse(operands);
+    return expression->function == Function::kLeast ? std::ranges::min(operands) : std::ranges::max(operands);
   }
   if (!value) return value;
   if (expression->kind == ExpressionKind::kCast) return std::nearbyint(*value) + 0.0;

@@ -170,10 +170,7 @@ ExpressionPtr FormatRoundedDouble(const ExpressionPtr& rounded, const Expression
       MakeCase({MakePredicate(Function::kGreaterEqual, {magnitude, MakeDouble(1e16)}),
                 Concatenate(significand, Concatenate(MakeText("e+"), MakeCast(exponent, kVarcharType))),
                 Concatenate(integer, Concatenate(MakeText("."), fraction))});
-  // The reciprocal shows the sign of -0.0, and the value itself that of -inf.
-  const ExpressionPtr reciprocal = MakeFunction(Function::kDivide, {MakeDouble(1), rounded}, kDoubleType);
-  const ExpressionPtr is_negative = MakePredicate(
-      Function::kLess, {MakeFunction(Function::kLeast, {rounded, reciprocal}, kDoubleType), MakeDouble(0)});
+  const ExpressionPtr is_negative = MakePredicate(Function::kSignbit, {rounded});
   return Concatenate(MakeCase({is_negative, MakeText("-"), MakeText("")}),
                      MakeCase({MakePredicate(Function::kIsNan, {rounded}), MakeText("nan"),
                                MakePredicate(Function::kIsInf, {rounded}), MakeText("inf"), finite_text}));

@@ -150,6 +150,8 @@ std::optional<Grouping> OwnerGroupings::ReplaceByRuns(Block& block,
     runs.is_valid = source.runs.is_valid;
     runs.columns[column] = source.runs.columns.at(source.column);
   }
+  // The owner can group the runs only if it supplies their key in one layout.
+  if (!FindSuppliedKey(runs, columns)) return std::nullopt;
   block = std::move(runs);
   return grouping;
 }

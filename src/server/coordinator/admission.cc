@@ -279,6 +279,20 @@ std::optional<Admission> FindRepeatedBatch(const CoordinatorContext& context, co
   return batch ? RepeatBatch(context, *batch, request, request_hash) : std::nullopt;
 }
 
+// Sets the recipient. A repetition of a batch of an earlier policy may name organizations that have left
+// since.
+BatchRequest ResolveOrganizations(const CoordinatorContext& context, BatchRequest request) {
+  const std::optional<LoggedBatch> batch = context.FindBatch(context.ResolveBatchId(request.batch_id));
+  if (batch && batch->IsNamedBy(context.organization) &&
+      batch->record->policy_hash != context.federation.policy_hash) {
+    if (request.recipient.empty()) request.recipient = batch->record->recipient;
+    return request;
+  }
+  ValidateOrganizations(context.federation, request.absent_owners);
+  request.recipient = ResolveRecipient(context.federation, request.recipient);
+  return request;
+}
+
 // The record of a rerun, without its plan. It lists only the snapshots that are still usable.
 BatchRecord MakeRerunRecord(const CoordinatorContext& context, const LoggedBatch& original,
                             const std::set<size_t>& queries) {
@@ -367,9 +381,7 @@ void RerunQueries(const CoordinatorContext& context, const LoggedBatch& original
 Admission AdmitBatch(const CoordinatorContext& context, const BatchRequest& user_request) {
   ValidateBatchId(user_request.batch_id);
   ValidateQueries(user_request.queries);
-  ValidateOrganizations(context.federation, user_request.absent_owners);
-  BatchRequest request = user_request;
-  request.recipient = ResolveRecipient(context.federation, request.recipient);
+  const BatchRequest request = ResolveOrganizations(context, user_request);
   const std::string request_hash = HashRequestByTemplateIds(request);
   context.log.CatchUp(kLogTimeout);
   for (int attempt = 1;; ++attempt) {

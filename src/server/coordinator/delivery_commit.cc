@@ -49,7 +49,8 @@ bool DeliveryCommitter::IsConflict(const SnapshotImport& entry, const LoggedSnap
     return other->start_time > start_time && !(entry.is_append && other->is_append);
   // An earlier process added it. `start_index` is too high if the command began during an outage.
   const auto age = std::chrono::floor<std::chrono::seconds>(DeliveryTracker::Clock::now() - start_time);
-  return snapshot.log_index > request_.start_index || snapshot.unix_time > std::time(nullptr) - age.count();
+  return snapshot.log_index > request_.start_index ||
+         (start_time < tracker_.GetStartTime() && snapshot.unix_time > std::time(nullptr) - age.count());
 }
 
 // A list of an earlier release does not show an append that rewrote all rows, but it names the files.

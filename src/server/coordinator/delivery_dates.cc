@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <chrono>
 #include <utility>
 
 #include "server/coordinator/logged_catalog.h"
@@ -92,6 +93,32 @@ std::vector<std::string> CheckAppendedDate(const SnapshotImport& request, const 
       fmt::format("rows were already appended to {0} for {1}, and would count too; to correct them, state "
                   "--replace COLUMN={1} instead of --append; to add further rows, state --allow-same-date",
                   request.table, date));
+}
+
+std::vector<std::string> DescribeSupersession(const CoordinatorContext& context,
+                                              const SnapshotImport& request) {
+  const std::string& date = request.business_date;
+  const std::optional<LoggedSnapshot> latest =
+      FindLatestSnapshot(context, request.table, context.organization);
+  if (date.empty() || !latest) return {};
+  const std::string latest_date = GetSortDate(context, *latest);
+  if (latest_date.empty()) return {};
+  if (!request.KeepsRows() && date == latest_date && latest->record->business_date.empty()) {
+    return {fmt::format(
+        "this delivery replaces the changes that were made to {} without --as-of after its delivery for {}",
+        request.table, date)};
+  }
+  // A time zone may be one day ahead of UTC.
+  const int64_t tomorrow =
+      std::chrono::floor<std::chrono::days>(std::chrono::system_clock::now()).time_since_epoch().count() + 1;
+  if (ParseIsoDate(date) > std::max(tomorrow, ParseIsoDate(latest_date) + 1))
+    return {fmt::format("--as-of {} is in the future, and supersedes all deliveries of {} until then", date,
+                        request.table)};
+  if (date >= latest_date || ParseIsoDate(latest_date) <= tomorrow) return {};
+  return {
+      fmt::format("the delivery of {} for {} stays the latest; if that future date is wrong, run `tercet "
+                  "snapshot drop` for it",
+                  request.table, latest_date)};
 }
 
 DeliveryHistory ExtendHistory(const SnapshotImport& request, DeliveryHistory latest_history) {

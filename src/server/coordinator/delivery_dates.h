@@ -38,6 +38,11 @@ void CheckEarlierDate(const SnapshotImport& request, const std::string& latest_d
 std::vector<std::string> CheckAppendedDate(const SnapshotImport& request, const std::string& latest_date,
                                            const DeliveryHistory& latest_history, uint64_t max_age_days);
 
+// Warnings about a future date that supersedes other deliveries, and about changes without a date that
+// `request` discards.
+std::vector<std::string> DescribeSupersession(const CoordinatorContext& context,
+                                              const SnapshotImport& request);
+
 // The history of the snapshot that `request` adds.
 DeliveryHistory ExtendHistory(const SnapshotImport& request, DeliveryHistory latest_history);
 

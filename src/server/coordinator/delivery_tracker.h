@@ -60,8 +60,11 @@ class DeliveryTracker {
   void RenewAttempt(const std::string& attempt_id);
   // By SnapshotImport::request_id; std::nullopt unless this process has had an attempt of it.
   std::optional<Command> FindCommand(const std::string& request_id) const;
+  // A command that started later follows every snapshot of an earlier process.
+  Clock::time_point GetStartTime() const { return start_time_; }
 
  private:
+  const Clock::time_point start_time_ = Clock::now();
   const std::stop_token stop_token_;
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;

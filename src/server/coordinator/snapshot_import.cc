@@ -160,6 +160,7 @@ class TableImporter {
     }
     result_.total_row_count = CountSnapshotRows(built.snapshot);
     CheckRowCount();
+    std::ranges::move(DescribeSupersession(context_, request_), std::back_inserter(result_.warnings));
     record.manifest = built.snapshot.manifest;
     record.public_rows = std::move(built.public_rows);
     if (!request_.is_dry_run && !record.public_rows)
@@ -236,6 +237,12 @@ class TableImporter {
     }
     StoredList list = replicas_.RequireSegments(context_, *previous_, reservation_);
     base_history_ = list.history;
+    if (list.is_history_inferred && request_.is_append && !request_.allows_duplicate_files) {
+      result_.warnings.push_back(
+          fmt::format("an earlier release added the kept rows of {}, so a repeated file may not be "
+                      "recognized; check the row count",
+                      request_.table));
+    }
     return std::move(list.snapshot);
   }
 

@@ -204,6 +204,7 @@ void Session::HandleDescribe(FieldReader reader) {
   stream_.SendMessage('t', description);
   const auto describe_with = [&](const char* string_placeholder) {
     std::vector<std::string> placeholders;
+    placeholders.reserve(inferred_types.size());
     for (size_t index = 0; index < inferred_types.size(); ++index) {
       placeholders.push_back(inferred_types[index].type == kVarcharType
                                  ? string_placeholder

@@ -9,18 +9,22 @@ import duckdb
 from support import ALLOW_ROWS, Federation, Rows, check_condition, check_rows, check_success, is_refusal
 
 OWNERS = ["b", "c"]
+# The compiler does not number the rows of such a table.
+LARGE_TABLE_OPTIONS = ["--min-row-bound", "100000"]
 Group = Sequence[tuple[str, str]]
 
 
-def load_groups(federation: Federation, types: tuple[str, str], groups: Sequence[Group]) -> None:
+def load_groups(
+    federation: Federation, types: tuple[str, str], groups: Sequence[Group], options: Sequence[str] = ()
+) -> None:
     """Starts a federation with the table t (k, x, y), whose rows alternate between two owners."""
     schema = f"CREATE TABLE t (k INTEGER, x {types[0]}, y {types[1]});"
-    federation.start_nodes(schema, '[tables.t]\nowners = ["b", "c"]\n' + ALLOW_ROWS)
+    federation.start_nodes(schema, '[tables.t]\nowners = ["b", "c"]\nranges.k = [0, 1000]\n' + ALLOW_ROWS)
     rows = [f"({key}, '{x}', '{y}')" for key, group in enumerate(groups) for x, y in group]
     for index, owner in enumerate(OWNERS):
         values = ", ".join(rows[index::2])
         select = f"SELECT k, x::{types[0]} AS x, y::{types[1]} AS y FROM (VALUES {values}) AS v (k, x, y)"
-        federation.load_table(owner, "t", select)
+        federation.load_table(owner, "t", select, *options)
 
 
 def list_valid_results(types: tuple[str, str], groups: Sequence[Group], output: str) -> dict[str, set[str]]:
@@ -40,10 +44,14 @@ def list_valid_results(types: tuple[str, str], groups: Sequence[Group], output: 
 
 
 def check_groups(
-    federation: Federation, types: tuple[str, str], groups: Sequence[Group], outputs: Sequence[str]
+    federation: Federation,
+    types: tuple[str, str],
+    groups: Sequence[Group],
+    outputs: Sequence[str],
+    options: Sequence[str] = (),
 ) -> None:
     """Checks that each group's value of each of `outputs` is DuckDB's for some order of its rows."""
-    load_groups(federation, types, groups)
+    load_groups(federation, types, groups, options)
     sql = f"SELECT k, {', '.join(outputs)} FROM t GROUP BY k"
     rows: Rows = check_success(federation.run_approved_sql(sql, OWNERS), sql).parse_rows()
     check_condition(len(rows) == len(groups), f"{len(groups)} groups", len(rows))
@@ -99,6 +107,45 @@ def case_rounded_deviations_of_double_columns(federation: Federation) -> None:
     """Compared moments of a DOUBLE column are DuckDB's."""
     groups = draw_collinear_groups([3] * 60)
     check_groups(federation, ("DOUBLE", "DOUBLE"), groups, ["abs(corr(x, y)) >= 1"])
+
+
+def case_moments_of_groups_in_small_table(federation: Federation) -> None:
+    """Compared regressions of four to six rows are DuckDB's."""
+    groups = draw_collinear_groups([4, 4, 4, 5] * 20 + [6])
+    check_groups(
+        federation,
+        ("DECIMAL(12,2)", "DOUBLE"),
+        groups,
+        ["regr_r2(x, y) = 1", "floor(100 * regr_intercept(x, y))"],
+    )
+
+
+def case_moments_of_three_doubles_in_large_table(federation: Federation) -> None:
+    """Compared regressions of up to three DOUBLE rows are DuckDB's if owners aggregate them."""
+    groups = [*draw_collinear_groups([1, 2, 3, 3] * 20), [("-0.0", "-1"), ("-1", "-0.0"), ("-2", "1")]]
+    check_groups(federation, ("DOUBLE", "DOUBLE"), groups, ["regr_r2(x, y) = 1"], LARGE_TABLE_OPTIONS)
+
+
+def case_moments_of_exact_numbers_in_large_table(federation: Federation) -> None:
+    """Likewise for exact numbers, of which a rounded deviation is DuckDB's in larger groups too."""
+    groups = [
+        *draw_collinear_groups([1, 2, 3, 3] * 10),
+        *draw_tied_groups([4, 6, 8] * 10),
+        [("1", str(2**63 - 1)), ("2", "0"), ("2", "5")],
+    ]
+    outputs = ["regr_r2(x, y) = 1", "round(stddev_pop(x), 2)"]
+    check_groups(federation, ("DECIMAL(12,2)", "BIGINT"), groups, outputs, LARGE_TABLE_OPTIONS)
+
+
+def case_moments_of_four_rows_in_large_table(federation: Federation) -> None:
+    """Compared regressions of four rows are DuckDB's if owners aggregate them."""
+    check_groups(
+        federation,
+        ("DOUBLE", "DOUBLE"),
+        draw_collinear_groups([4] * 100),
+        ["regr_r2(x, y) = 1"],
+        LARGE_TABLE_OPTIONS,
+    )
 
 
 def case_text_of_large_doubles(federation: Federation) -> None:
@@ -168,7 +215,7 @@ def check_infinite_products(federation: Federation, terms: Sequence[str]) -> Non
     for term in terms:
         sql = f"SELECT sum({term}) FROM l JOIN r USING (k) GROUP BY k ORDER BY k"
         result = federation.run_approved_sql(sql, OWNERS)
-        check_rows(result, [["nan"], ["nan"], ["inf"], ["3.0" if "/" in term else "6.0"]])
+        check_rows(result, [["-nan"], ["-nan"], ["inf"], ["3.0" if "/" in term else "6.0"]])
 
 
 def case_sum_of_products_with_infinity(federation: Federation) -> None:
@@ -178,4 +225,12 @@ def case_sum_of_products_with_infinity(federation: Federation) -> None:
 
 def case_sum_of_scaled_quotients_with_infinity(federation: Federation) -> None:
     """Likewise if the other factor is a quotient that reads both sides of the join."""
-    check_infinite_products(federation, ["x / greatest(r.k - 2, 1) * y", "y * (n / greatest(r.k - 2, 1))", "n * r.k / (2 * r.k) * y"])
+    check_infinite_products(
+        federation,
+        ["x / greatest(r.k - 2, 1) * y", "y * (n / greatest(r.k - 2, 1))", "n * r.k / (2 * r.k) * y"],
+    )
+
+
+def case_last_bit_of_tangent(federation: Federation) -> None:
+    """The tangent of a sum equals that of the same constant."""
+    check_groups(federation, ("INTEGER", "INTEGER"), [[("100", "0"), ("7", "0")]], ["tan(sum(x)) = tan(107)"])

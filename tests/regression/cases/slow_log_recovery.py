@@ -21,3 +21,16 @@ def check_recovery(federation: Federation, delivery_count: int) -> None:
 def case_long_log_on_slow_link(federation: Federation) -> None:
     """A wiped party recovers a log of 7 MB over links of 2 Mbit/s."""
     check_recovery(federation, delivery_count=30)
+
+
+def case_large_entry_on_slow_link(federation: Federation) -> None:
+    """An approval of 1.5 MB, which takes 6 s on each link, is confirmed."""
+    policy_file = federation.write_policy(SCHEMA, format_owners("b"), "abc")
+    options = ["--federation", policy_file, "--workers", "1", "--threads", "2", "--bandwidth-mbit", "2"]
+    check_success(federation.run_command("dev", "up", *options), "`dev up`")
+    federation.load_table("b", "t", "SELECT 1 AS amount")
+    comment = "x" * 250_000
+    files = [
+        federation.write_query(f"SELECT sum(amount) + {index} FROM t -- {comment}") for index in range(6)
+    ]
+    check_success(federation.run_command("approve", *files, organization="b"), "`approve`")

@@ -33,3 +33,19 @@ SELECT mode(x ORDER BY x DESC) FROM (SELECT if(basket < 30, 'nan'::DOUBLE, 2) AS
 -- query: floor_of_an_exponential_of_a_logarithm
 -- expect plan refusal: exp or pow of a logarithm
 SELECT floor(exp(ln(n))) FROM (SELECT sum(basket) // 2 + 2 AS n FROM items GROUP BY basket);
+
+-- query: extremes_of_two_zeros
+SELECT basket, 1 / greatest(zero, 0), 1 / greatest(0, zero), 1 / least(zero, -zero), 1 / greatest(0, round((n - 3) / 10))
+FROM (SELECT basket, sum(basket - 20) / 7 * 0 AS zero, count(*) AS n FROM items GROUP BY basket);
+
+-- query: signs_of_nan
+SELECT basket, signbit(x), signbit(-x), signbit(abs(x)), signbit(1 - x * 2), signbit(x / 0), signbit(x + x), round(x, 1)::VARCHAR, x > 1, x = -x,
+       dense_rank() OVER (ORDER BY x + 0)
+FROM (SELECT basket, max(['nan', '-nan', '0', '-inf', '2'][basket % 5 + 1]::DOUBLE) AS x FROM items GROUP BY basket);
+
+-- query: moments_of_values_that_are_not_finite
+SELECT trio, var_pop(x) FILTER (price > 50), regr_intercept(x, price) IS NULL, signbit(covar_pop(x, price))
+FROM (SELECT trio, price, if(price > 50, 'inf'::DOUBLE, price) AS x FROM trios) GROUP BY trio;
+
+-- query: rounded_deviation_of_secret_sums
+SELECT round(stddev_pop(total), 2) FROM (SELECT max(if(basket % 2 = 0, 36.84, 37.83)) AS total FROM items WHERE basket < 4 GROUP BY basket);

@@ -1,0 +1,89 @@
+#include "compiler/passes/defer_string_errors.h"
+
+#include <algorithm>
+
+#include "compiler/passes/aggregate_algebra.h"
+#include "plan/expression_traits.h"
+#include "plan/substitution_size.h"
+
+namespace tercet {
+namespace {
+
+bool TestsCapacity(const ExpressionPtr& expression) {
+  if (IsCallOf(expression, {Function::kError}))
+    return expression->arguments.front()->value == SqlValue(std::string(kBoundExceededMessage));
+  return std::ranges::any_of(expression->arguments, TestsCapacity);
+}
+
+// Null unless `predicate` can move below a projection at the top of `plan` that tests a capacity.
+PlanPtr InsertFilter(const PlanPtr& plan, ExpressionPtr predicate) {
+  const auto* project = plan->GetIf<Project>();
+  if (project == nullptr || !CanSubstitute({predicate}, GetDefinitions(plan))) return nullptr;
+  predicate = Substitute(predicate, GetDefinitions(plan));
+  if (TestsCapacity(predicate)) return nullptr;
+  const PlanPtr input = std::ranges::any_of(project->expressions, TestsCapacity)
+                            ? MakeFilter(plan->inputs.front(), predicate)
+                            : InsertFilter(plan->inputs.front(), predicate);
+  return input ? ReplaceInputs(plan, {input}) : nullptr;
+}
+
+bool IsConcatenation(const PlanPtr& plan, ColumnId column) {
+  return std::ranges::any_of(ListNodes(plan), [&](const PlanPtr& node) {
+    return std::ranges::any_of(ListCalls(node), [&](const auto& entry) {
+      const auto& [call, output] = entry;
+      return output.id == column &&
+             (call.function == Function::kStringAgg || call.function == Function::kList);
+    });
+  });
+}
+
+// Returns a guard over new columns of `plan` that replaces `column`, or null unless owners concatenate that.
+ExpressionPtr GuardConcatenation(PlanPtr& plan, const ExpressionPtr& column, PassContext& context) {
+  if (!ReadsOnly(column, GetColumns(plan))) return nullptr;
+  if (context.IsLocal(plan)) {
+    if (!IsConcatenation(plan, column->column)) return nullptr;
+    const ExpressionPtr is_too_long =
+        MakePredicate(Function::kGreater, {MakeFunction(Function::kStrlen, {column}, kBigintType),
+                                           MakeInteger(context.analyzer.GetBounds(plan, column).max_length)});
+    const ExpressionPtr value =
+        context.AppendColumn(plan, MakeCase({is_too_long, MakeConstant({}, column->type), column}));
+    return MakeErrorGuard(context.AppendColumn(plan, is_too_long), value, kBoundExceededMessage);
+  }
+  if (plan->GetIf<Join>() == nullptr && plan->GetIf<Filter>() == nullptr &&
+      (plan->GetIf<Sort>() == nullptr || IsBarrier(plan)))
+    return nullptr;
+  std::vector<PlanPtr> inputs = plan->inputs;
+  for (PlanPtr& input : inputs) {
+    if (ExpressionPtr guard = GuardConcatenation(input, column, context)) {
+      plan = ReplaceInputs(plan, std::move(inputs));
+      return guard;
+    }
+  }
+  return nullptr;
+}
+
+PlanPtr GuardOutputs(const PlanPtr& plan, Project project, PassContext& context) {
+  PlanPtr input = plan->inputs.front();
+  for (ExpressionPtr& output : project.expressions) {
+    // A column that keeps its ID cannot get another definition.
+    if (!IsColumn(output) || output->type != kVarcharType || ReadsOnly(output, GetColumns(plan))) continue;
+    if (ExpressionPtr guard = GuardConcatenation(input, output, context)) output = std::move(guard);
+  }
+  return input == plan->inputs.front() ? plan : RebuildNode(plan, std::move(project), {input});
+}
+
+}  // namespace
+
+PlanPtr FilterBeforeCapacityTests(const PlanPtr& plan, PassContext& context) {
+  return context.RewriteSecretNodes<Filter>(
+      plan, [](const PlanPtr& node, const Filter& filter, PassContext& /*context*/) {
+        const PlanPtr moved = InsertFilter(node->inputs.front(), filter.predicate);
+        return moved ? moved : node;
+      });
+}
+
+PlanPtr DeferCapacityErrors(const PlanPtr& plan, PassContext& context) {
+  return context.RewriteSecretNodes<Project>(plan, GuardOutputs);
+}
+
+}  // namespace tercet

@@ -1,0 +1,15 @@
+// The functions that read or build the binary64 word of a DOUBLE.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "secure/value_operations.h"
+
+namespace tercet {
+
+// signbit, Function::kToWord or Function::kFromWord. Else std::nullopt.
+std::optional<SecretValue> ApplyWordFunction(const RowOperations& rows, const Expression& call,
+                                             const std::vector<SecretValue>& arguments);
+
+}  // namespace tercet
