@@ -7,6 +7,7 @@
 #include "runtime/protocol.h"
 #include "runtime/scheduling/batch_set.h"
 #include "runtime/scheduling/leader.h"
+#include "runtime/scheduling/party_links.h"
 #include "runtime/scheduling/standalone_job.h"
 #include "runtime/scheduling/worker_registry.h"
 #include "runtime/support/reconcile_loop.h"
@@ -22,6 +23,7 @@ class RuntimeCoordinator::Implementation {
         leader_name_(federation_.computing_parties[0]),
         workers_(transport, options_.timeouts),
         batches_(transport, options_, jobs_),
+        party_links_(transport, federation_, options_.timeouts),
         report_publisher_(std::make_shared<StatePublisher<OrganizationReport>>(
             transport, Endpoint{leader_name_, federation_.organizations.at(leader_name_).coordinator_address},
             kUpdateOrganizationReport, options_.timeouts)) {
@@ -156,8 +158,8 @@ class RuntimeCoordinator::Implementation {
     batches_.ObserveWorkers(schedule_.GetState(), workers_.GetWorkerCount(), workers, now);
     for (LiveWorker& worker : std::views::values(workers)) worker.AddUnreservedMemory();
 
-    report_publisher_->PublishState(std::make_shared<const OrganizationReport>(
-        batches_.AssignRuns(schedule_.GetState(), workers_.ListSilentWorkers(), workers, now)));
+    report_publisher_->PublishState(std::make_shared<const OrganizationReport>(party_links_.WithdrawIfCutOff(
+        batches_.AssignRuns(schedule_.GetState(), workers_.ListSilentWorkers(), workers, now))));
     // Otherwise one job's later tasks delay another's source tasks at a slow worker, for which all others
     // then wait.
     for (StandaloneJob& job : std::views::values(local_jobs_)) job.StartSourceTasks(workers, now);
@@ -184,6 +186,7 @@ class RuntimeCoordinator::Implementation {
   StateMirror<Schedule> schedule_;
   std::optional<Leader> leader_;
   BatchSet batches_;
+  PartyLinks party_links_;
   const std::shared_ptr<StatePublisher<OrganizationReport>> report_publisher_;
 };
 
