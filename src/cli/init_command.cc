@@ -234,7 +234,8 @@ void InitializeOrganization(InitOptions options) {
                                         federation_file);
   if (policy) CopyPolicy(*policy, options.directory);
   for (const std::string& name : options.revoked_names) directory.RevokeCredentials(name);
-  const std::string member_lines = directory.WriteMemberFile();
+  const std::string member_lines =
+      directory.WriteMemberFile({options.revoked_names.begin(), options.revoked_names.end()});
   AddNode(options, directory, Role::kCoordinator, std::string(kCoordinatorName), options.coordinator_address);
   for (size_t index = 0; index < options.worker_addresses.size(); ++index) {
     AddNode(options, directory, Role::kWorker, GetWorkerName(index), options.worker_addresses[index]);

@@ -1,8 +1,9 @@
 #include "cli/organization_directory.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <toml++/toml.h>
 
+#include <iterator>
 #include <regex>
 #include <sstream>
 
@@ -46,11 +47,14 @@ CredentialFiles GetCredentialFiles(const fs::path& directory, const std::string&
   return {.certificate = directory / (name + ".crt"), .private_key = directory / (name + ".key")};
 }
 
-// The original may be moved to its node or user.
-void ArchiveCertificate(const fs::path& directory, const std::string& name) {
-  const std::string certificate = ReadFile(GetCredentialFiles(directory, name).certificate);
-  const fs::path path = directory / "renewed" / name / (ComputeCertificateFingerprint(certificate) + ".crt");
-  if (!fs::exists(path)) WriteFileAtomically(path, certificate);
+fs::path GetIssuedListPath(const fs::path& directory, const std::string& name) {
+  return directory / "issued" / (name + ".txt");
+}
+
+std::set<std::string> ReadIssuedFingerprints(const fs::path& directory, const std::string& name) {
+  const fs::path path = GetIssuedListPath(directory, name);
+  std::istringstream text(fs::exists(path) ? ReadFile(path) : "");
+  return {std::istream_iterator<std::string>(text), std::istream_iterator<std::string>()};
 }
 
 }  // namespace
@@ -122,9 +126,7 @@ void CheckExistingCredentials(const fs::path& directory, const Peer& expected_pe
 
 void CheckRevocable(const fs::path& directory, const std::string& name) {
   const fs::path path = GetCredentialFiles(directory, name).certificate;
-  if (!fs::exists(path) &&
-      std::ranges::count(GetSystemFileSystem().ListDirectory(directory / "renewed"), name) > 0)
-    return;
+  if (!fs::exists(path) && fs::exists(GetIssuedListPath(directory, name))) return;
   if (name == "ca" || !fs::exists(path)) {
     throw UserError(fmt::format("invalid --revoke '{}': {} is not the certificate of a node or user", name,
                                 path.string()));
@@ -171,7 +173,10 @@ CredentialFiles OrganizationDirectory::IssueMissingCredentials(Role role, const 
     SaveCredentials(IssueCredentials(authority_, role, name, host), files);
   }
   CheckExistingCredentials(directory_, {organization_, role, name});
-  ArchiveCertificate(directory_, name);
+  if (std::set<std::string> fingerprints = ReadIssuedFingerprints(directory_, name);
+      fingerprints.insert(ComputeCertificateFingerprint(ReadFile(files.certificate))).second)
+    WriteFileAtomically(GetIssuedListPath(directory_, name),
+                        fmt::format("{}\n", fmt::join(fingerprints, "\n")));
   return {.certificate = files.certificate.filename(), .private_key = files.private_key.filename()};
 }
 
@@ -180,26 +185,31 @@ void OrganizationDirectory::RemoveCredentialsToRenew(const std::string& name, bo
   if (!fs::exists(files.certificate)) return;
   const std::string certificate = ReadFile(files.certificate);
   if (!is_forced && !IsRenewalDue(certificate)) return;
-  ArchiveCertificate(directory_, name);
+  WriteFileAtomically(directory_ / "renewed" / name / (ComputeCertificateFingerprint(certificate) + ".crt"),
+                      certificate);
   fs::remove(files.certificate);
 }
 
 void OrganizationDirectory::RevokeCredentials(const std::string& name) const {
-  const CredentialFiles files = GetCredentialFiles(directory_, name);
-  if (fs::exists(files.certificate)) ArchiveCertificate(directory_, name);
   for (const std::string& file_name : GetSystemFileSystem().ListDirectory(directory_ / "renewed" / name))
     WriteFileAtomically(directory_ / "revoked" / file_name,
                         ReadFile(directory_ / "renewed" / name / file_name));
-  fs::remove_all(directory_ / "renewed" / name);
+  const CredentialFiles files = GetCredentialFiles(directory_, name);
+  if (!fs::exists(files.certificate)) return;
+  const std::string certificate = ReadFile(files.certificate);
+  WriteFileAtomically(directory_ / "revoked" / (ComputeCertificateFingerprint(certificate) + ".crt"),
+                      certificate);
   fs::remove(files.certificate);
   fs::remove(files.private_key);
 }
 
-std::string OrganizationDirectory::WriteMemberFile() const {
+std::string OrganizationDirectory::WriteMemberFile(const std::set<std::string>& revoked_names) const {
   std::string text = fmt::format("[organizations.{}]\naddress = \"{}\"\nca_certificate = \"\"\"\n{}\"\"\"\n",
                                  organization_, coordinator_address_, authority_.certificate);
   Organization history{.ca_certificate = authority_.certificate};
   AddFormerCertificates(history, LoadMemberFile(directory_, organization_));
+  for (const std::string& name : revoked_names)
+    history.revoked_certificates.merge(ReadIssuedFingerprints(directory_, name));
   for (const std::string& name : GetSystemFileSystem().ListDirectory(directory_ / "revoked")) {
     if (!name.ends_with(".crt")) continue;
     history.revoked_certificates.insert(

@@ -6,7 +6,8 @@
 //   copied_policies/HASH            the addresses with which `tercet init` has copied that policy
 //   members/ORGANIZATION.toml       each organization's address and CA certificate
 //   revoked/FINGERPRINT.crt         a revoked certificate
-//   renewed/NAME/FINGERPRINT.crt    each issued certificate, which a revocation of NAME includes
+//   renewed/NAME/FINGERPRINT.crt    an earlier certificate, which a revocation of NAME includes
+//   issued/NAME.txt                 the fingerprints of all its certificates, whose files may be moved away
 //   state/NAME/                     a node's state
 //
 // The configurations use relative paths, so the files NAME.* can be copied to another machine.
@@ -14,6 +15,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "cli/dev/supervisor.h"
@@ -45,7 +47,7 @@ void WriteFormerMemberFile(const Organization& organization, const std::filesyst
 // Throws UserError if `directory` has credentials under the name of `expected_peer` that identify another
 // peer.
 void CheckExistingCredentials(const std::filesystem::path& directory, const Peer& expected_peer);
-// Throws UserError unless `directory` has a certificate, or its copy, of a node or user `name`.
+// Throws UserError unless `directory` has, or has issued, a certificate of a node or user `name`.
 void CheckRevocable(const std::filesystem::path& directory, const std::string& name);
 
 // Methods throw UserError if one belongs to another organization or role.
@@ -66,11 +68,11 @@ class OrganizationDirectory {
   CredentialFiles IssueMissingCredentials(Role role, const std::string& name) const;
   // Deletes the credentials of `name` if `is_forced` or IsRenewalDue, so that new ones are issued.
   void RemoveCredentialsToRenew(const std::string& name, bool is_forced) const;
-  // Moves the certificates to revoked/, and deletes the key. `name` must have passed CheckRevocable.
+  // Moves the certificate to revoked/, and deletes its key. `name` must have passed CheckRevocable.
   void RevokeCredentials(const std::string& name) const;
-  // Writes this organization's member file, which retires the CAs and keeps the revocations of its previous
-  // one, and returns its content.
-  std::string WriteMemberFile() const;
+  // Writes this organization's member file, and returns its content. It retires the CAs and keeps the
+  // revocations of the previous one, and revokes every certificate that was issued to `revoked_names`.
+  std::string WriteMemberFile(const std::set<std::string>& revoked_names) const;
 
  private:
   std::filesystem::path directory_;
