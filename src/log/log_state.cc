@@ -215,6 +215,7 @@ void LogState::ApplyRecord(const LogEntry& entry, const DropRecord& record) {
       order.PruneSnapshot(*version);
     } else {
       order.RetractSnapshot(*version);
+      if (format_ < 3) order.SkipPrunedSnapshots();
       for (const uint64_t other : live_versions_.at(part)) retention_indexes_[other] = entry.position.index;
     }
     snapshot.is_dropped = true;
