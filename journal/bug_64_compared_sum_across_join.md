@@ -1,6 +1,6 @@
 # Bug 64: A compared sum of three quotients across a join was factored
 
-- **Found by:** an earlier session, which documented it; reproduced by an independent test, by a model.
+- **Found by:** the developers, who documented it; reproduced by an independent test, by a model.
 - **Symptom:** `sum(x / y) >= 1` was true for 3, 22 and 44 over 69. It is false in every order of DuckDB's additions.
 - **Cause:** For three or more terms of one join key, the join splitter computed `sum(x) / y` although the last bit mattered.
 - **Fix:** It never factors such a sum. The operands become keys of the partial aggregate, and the special case for two terms is gone.

@@ -1,6 +1,6 @@
 # Bug 72: A comparison across a many-to-many join failed on an unmatched row
 
-- **Found by:** an earlier session, which documented it; reproduced by an independent test, by a model.
+- **Found by:** the developers, who documented it; reproduced by an independent test, by a model.
 - **Symptom:** `l JOIN r USING (k) WHERE x * 2 > y` failed for an overflow in a row of `l` without a match.
 - **Cause:** The comparison moved into the join's condition, whose operands owners evaluate on all rows. A filter also passed an uncorrelated `EXISTS`
   that removes all rows.

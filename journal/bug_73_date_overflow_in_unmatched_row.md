@@ -1,6 +1,6 @@
 # Bug 73: Date arithmetic failed on an unmatched row
 
-- **Found by:** an earlier session, which undid its fix for the cost; reproduced by an independent test, by a model.
+- **Found by:** the developers, who undid its fix for the cost; reproduced by an independent test, by a model.
 - **Symptom:** `WHERE due + 30 > ...` above a join failed for a date in the year 5,881,580 whose row has no match.
 - **Cause:** Filters and join keys were exempt from the overflow test if only a distant date could make them fail.
 - **Fix:** The exemption is gone. Two rewrites remove the overflow where it made plans costly: a date that is compared with a TIMESTAMP constant is

@@ -1,6 +1,6 @@
 # Bug 74: The text of a DOUBLE from 1e16 failed
 
-- **Found by:** an earlier session, which documented it; reproduced by an independent test, by a model.
+- **Found by:** the developers, who documented it; reproduced by an independent test, by a model.
 - **Symptom:** `round(sum(x), 2)::VARCHAR` failed with a bound error instead of giving `1.2e+16`.
 - **Cause:** Shares could format only numbers without an exponent.
 - **Fix:** `shortest_decimal.cc` is a circuit for the Schubfach algorithm, for every finite value from 2^53. DuckDB misprints a few powers of two,
