@@ -61,8 +61,14 @@ bool CastsParameterToDouble(const json& plan) {
          });
 }
 
-// Whether the parameter, a DATE, is an operand of a difference in days.
+// Whether the parameter, a DATE, is an operand of a difference in days. A string that is cast to such a
+// difference indicates that a date was meant.
 bool SubtractsDates(const json& plan) {
+  for (const json* cast : ListExpressions(plan, "BOUND_CAST")) {
+    if (cast->at("return_type").at("id") == "BIGINT" &&
+        cast->value(json::json_pointer("/child/value/value"), json()).is_string())
+      return false;
+  }
   return std::ranges::any_of(ListExpressions(plan, "BOUND_FUNCTION"), [](const json* call) {
     return call->at("name") == "-" && call->at("return_type").at("id") == "BIGINT" &&
            std::any_of(call->at("children").begin(), call->at("children").end(), IsParameter);
@@ -108,6 +114,11 @@ InferredType InferTypeOfUse(PublicDatabase& database, const ParameterUse& use) {
   return {SelectOverloadType(database, use), /*is_overloaded=*/true};
 }
 
+// A `numeric` may hold an integer, so it must not turn another operand of `//` into a DOUBLE.
+std::string FormatOperand(TypeOid type) {
+  return FormatPlaceholder(type == TypeOid::kNumeric ? TypeOid::kInt4 : type);
+}
+
 json InferRequestedTypes(const json& request) {
   const Catalog catalog{ParsePolicyDocument(request.at("policy").get<PolicyDocument>())};
   PublicDatabase database(catalog);
@@ -122,8 +133,8 @@ json InferRequestedTypes(const json& request) {
       is_open.push_back(IsStringType(declared_types[index]) && !types[index].type);
       placeholders.push_back(is_open.back()
                                  ? open_placeholder
-                                 : FormatPlaceholder(types[index].type ? GetResultType(*types[index].type).oid
-                                                                       : declared_types[index]));
+                                 : FormatOperand(types[index].type ? GetResultType(*types[index].type).oid
+                                                                   : declared_types[index]));
     }
     size_t use_count = 0;
     for (const SqlToken& token : TokenizeSql(sql)) {
@@ -138,7 +149,7 @@ json InferRequestedTypes(const json& request) {
       types[index].is_overloaded |= is_overloaded;
       if (GetTypeRank(type) <= GetTypeRank(types[index].type)) continue;
       types[index].type = type;
-      placeholders[index] = FormatPlaceholder(GetResultType(*type).oid);
+      placeholders[index] = FormatOperand(GetResultType(*type).oid);
     }
   }
   return types;

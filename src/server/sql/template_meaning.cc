@@ -35,10 +35,19 @@ size_t GetScale(const json& type) {
 
 // Whether the result of the function `name` depends only on the values of its exact arguments.
 bool IgnoresWidthAndScale(const std::string& name) {
-  static const std::set<std::string> kNames = {
-      "+",        "-",     "*",     "/",    "//",        "%",       "abs",     "sign", "least",
-      "greatest", "round", "floor", "ceil", "ceiling",   "trunc",   "sum",     "avg",  "count",
-      "min",      "max",   "first", "last", "any_value", "arg_min", "arg_max", "mode", "quantile_disc"};
+  static const std::set<std::string> kNames = {"+",        "-",         "*",
+                                               "/",        "//",        "%",
+                                               "abs",      "sign",      "least",
+                                               "greatest", "round",     "floor",
+                                               "ceil",     "ceiling",   "trunc",
+                                               "sum",      "avg",       "count",
+                                               "min",      "max",       "first",
+                                               "last",     "any_value", "arg_min",
+                                               "arg_max",  "mode",      "quantile_disc",
+                                               "min_by",   "max_by",    "argmin",
+                                               "argmax",   "mean",      "mod",
+                                               "add",      "subtract",  "multiply",
+                                               "divide"};
   return kNames.contains(name);
 }
 
@@ -105,6 +114,15 @@ class PlanOutline {
     return is_rounded ? json{family, text} : outline;
   }
 
+  json MakeFunctionOutline(const json& call) {
+    const json arguments = MakeOutline(call.at("children"));
+    const std::string family = GetTypeFamily(GetType(call));
+    // An overflow among constants is refused before the acceptance.
+    if (family == "exact" && arguments != json(arguments.size(), kConstant))
+      result_types_.push_back(GetType(call).at("id"));
+    return {call.at("name"), family, ListOperandTypes(call), arguments};
+  }
+
   json MakeOutline(const json& node) {
     static const std::set<std::string> kScalarKeys = {"type", "name", "index"};
     json outline = json::array();
@@ -113,10 +131,7 @@ class PlanOutline {
       if (node.contains("type_info")) return nullptr;
       if (expression_class == "BOUND_CONSTANT") return kConstant;
       if (expression_class == "BOUND_CAST") return MakeCastOutline(node);
-      if (expression_class == "BOUND_FUNCTION") {
-        outline.push_back(GetTypeFamily(GetType(node)));
-        if (outline.back() == "exact") result_types_.push_back(GetType(node).at("id"));
-      }
+      if (expression_class == "BOUND_FUNCTION") return MakeFunctionOutline(node);
       if (!expression_class.empty()) outline.push_back(ListOperandTypes(node));
     }
     for (const auto& [key, child] : node.items()) {
