@@ -42,6 +42,9 @@ inline void ExtendRange(IntegerRange& range, const IntegerRange& other) {
   range = {std::min(range.first, other.first), std::max(range.second, other.second)};
 }
 
+// By DATE column without NULL: the first and the last day of some rows.
+using DateRanges = std::map<size_t, IntegerRange>;
+
 // It may include deleted rows.
 struct ColumnSummary {
   uint64_t max_length = 0;
@@ -73,6 +76,7 @@ struct Snapshot {
   // SourceFile::content_hash and HashRows of each file that its rows came from, and HashRows of each
   // delivery.
   std::set<uint64_t> source_hashes;
+  std::map<uint64_t, DateRanges> source_dates;  // by source hash, if its delivery kept rows
 };
 
 // `snapshot` with NULL in the columns that were appended to `table` since.

@@ -158,11 +158,44 @@ Snapshot StartSnapshot(const SnapshotSpecification& specification) {
   snapshot.columns.resize(specification.rules.table.columns.size());
   for (const auto& [column, domain] : specification.rules.domains)
     snapshot.domain_hashes[column] = domain.hash;
-  if (request.base) snapshot.source_hashes = request.base->source_hashes;
-  for (const SourceFile& file : request.files) {
-    if (file.row_count > 0) snapshot.source_hashes.insert(file.content_hash);
-  }
   return snapshot;
+}
+
+bool AreAllDatesReplaced(const DateRanges& ranges, const DatesByColumn& replaced_dates) {
+  return std::ranges::any_of(replaced_dates, [&](const auto& entry) {
+    if (!ranges.contains(entry.first)) return false;
+    const auto [first, last] = ranges.at(entry.first);
+    return std::distance(entry.second.lower_bound(first), entry.second.upper_bound(last)) > last - first;
+  });
+}
+
+// Omits the base's sources of which the replacement deletes every row.
+void RecordSources(const SnapshotRequest& request, const RowHashesByFile& row_hashes, Snapshot& snapshot) {
+  if (request.base) {
+    snapshot.source_hashes = request.base->source_hashes;
+    for (const auto& [hash, ranges] : request.base->source_dates) {
+      if (AreAllDatesReplaced(ranges, request.replaced_dates)) {
+        snapshot.source_hashes.erase(hash);
+      } else {
+        snapshot.source_dates[hash] = ranges;
+      }
+    }
+  }
+  if (row_hashes.empty()) return;
+  const auto add_source = [&](uint64_t hash, const DateRanges& ranges) {
+    snapshot.source_hashes.insert(hash);
+    if (!ranges.empty()) snapshot.source_dates[hash] = ranges;
+  };
+  DateRanges delivery_ranges = request.files.at(row_hashes.begin()->first).date_ranges;
+  for (const auto& [index, hash] : row_hashes) {
+    const SourceFile& file = request.files.at(index);
+    add_source(file.content_hash, file.date_ranges);
+    add_source(hash, file.date_ranges);
+    std::erase_if(delivery_ranges,
+                  [&](const auto& entry) { return !file.date_ranges.contains(entry.first); });
+    for (auto& [column, range] : delivery_ranges) ExtendRange(range, file.date_ranges.at(column));
+  }
+  add_source(SumRowHashes(row_hashes), delivery_ranges);
 }
 
 }  // namespace
@@ -189,8 +222,7 @@ BuiltSnapshot BuildSnapshot(const Catalog& catalog, const SnapshotRequest& reque
     if (summary.public_rows) built.public_rows = std::move(summary.public_rows);
     if (summary.public_statistics) built.public_statistics = std::move(summary.public_statistics);
   }
-  for (const auto& [file, hash] : built.row_hashes) snapshot.source_hashes.insert(hash);
-  if (!built.row_hashes.empty()) snapshot.source_hashes.insert(SumRowHashes(built.row_hashes));
+  RecordSources(request, built.row_hashes, snapshot);
   for (const auto& [key_check, fingerprints] : suspects)
     CheckSuspects(catalog, request, key_check, fingerprints, run_job);
   for (size_t key = 0; key < specification.rules.table.keys.size(); ++key)

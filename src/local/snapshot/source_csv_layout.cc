@@ -187,24 +187,42 @@ class LayoutFinder {
     for (size_t index = 0; index + 1 < lines.size() && lines[index + 1].number < header_line_number_;
          ++index) {
       for (const std::string& separator : ListSeparators(file_.csv_format)) {
-        CsvParser parser = MakeCsvParser(file_, separator, lines[index].number);
-        std::string_view text = lines[index].text;
-        std::set<std::string> names;
-        for (const CsvField& field : ParseFields(parser, text)) names.insert(NormalizeName(field.text));
-        const size_t match_count = std::ranges::count_if(layout_.field_names, [&](const std::string& name) {
-          return !name.empty() && names.contains(name);
-        });
-        // A title may be one column's name, but then a blank line usually follows it.
-        const bool is_single_column = match_count == 1 && names.size() == 1 &&
-                                      layout_.column_fields.size() <= 2 &&
-                                      lines[index + 1].number == lines[index].number + 1;
-        if (match_count < 2 && !is_single_column) continue;
+        // A title may be one column's name, but then a blank line usually precedes the header.
+        const size_t line_count = header_line_number_ - lines[index].number;
+        const bool is_adjacent =
+            index + line_count < lines.size() && lines[index + line_count].number == header_line_number_;
+        if (CountMatchingNames(lines[index], lines[index + 1], separator) <
+            (is_adjacent && layout_.column_fields.size() <= 2 ? 1U : 2U))
+          continue;
         throw UserError(
             fmt::format("{}: lines {} and {} are different headers; add each part as a file of its own, or "
                         "remove the first if it is a title",
                         file_.path, lines[index].number, header_line_number_));
       }
     }
+  }
+
+  // The fields of the real header that `header` names. Zero unless `row` can be a row below it.
+  size_t CountMatchingNames(Line header, Line row, const std::string& separator) const {
+    CsvParser header_parser = MakeCsvParser(file_, separator, header.number);
+    CsvParser row_parser = MakeCsvParser(file_, separator, row.number);
+    const std::vector<CsvField> names = ParseFields(header_parser, header.text);
+    const std::vector<CsvField> values = ParseFields(row_parser, row.text);
+    if (values.size() < names.size()) return 0;
+    size_t match_count = 0;
+    for (size_t index = 0; index < names.size(); ++index) {
+      const std::string name = NormalizeName(names[index].text);
+      if (name.empty() || std::ranges::count(layout_.field_names, name) == 0) continue;
+      ++match_count;
+      const std::string_view text = TrimSpaces(values[index].text);
+      const auto rejects_text = [&](const ColumnDefinition& column) {
+        return NormalizeName(column.name) == name && !HasSpelling(text, column.type);
+      };
+      if (!text.empty() && text != file_.csv_format.null_text &&
+          std::ranges::any_of(table_.columns, rejects_text))
+        return 0;
+    }
+    return match_count == 1 && names.size() > 1 ? 0 : match_count;  // such as `Customer,Acme`
   }
 
   // Sorting or concatenating files moves rows above the header.
@@ -247,7 +265,8 @@ class LayoutFinder {
         ++(HasSpelling(text, definition.type) ? valid_count : invalid_count);
       }
     }
-    if (fields.size() < layout_.field_names.size()) return valid_count > 1 && invalid_count == 0;
+    if (fields.size() < layout_.field_names.size())
+      return valid_count > 1 && invalid_count == 0 && (is_adjacent_to_header || valid_count == fields.size());
     const size_t value_count = fields.size() - std::ranges::count_if(fields, IsBlankField);
     const bool is_pair = value_count == 2 && !IsBlankField(fields[0]) && !IsBlankField(fields[1]);
     if (is_pair && IsReportDate(fields[0].text, fields[1].text)) return false;

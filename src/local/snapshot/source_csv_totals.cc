@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <optional>
 #include <ranges>
+#include <set>
 
 #include "common/error.h"
 #include "local/snapshot/source_csv_spelling.h"
@@ -19,7 +21,7 @@ constexpr std::string_view kLikelyLabel =
     R"((?im)^[\pZ*]*(total[se]?|totaal|sum|sum+[ae]|somme|(ins)?gesamt)[\pZ:*.]*$)";
 constexpr std::string_view kPossibleLabel =
     R"((?im)(^|[\pZ*-])(sub|eind|gesamt|zwischen|end)?(total[se]?|totaal|sum|sum+[ae]|somme|(ins)?gesamt|ergebnis|all)($|[\pZ:*.]))";
-constexpr std::string_view kLabelFragment = R"((?i)tota+l|\bsum|gesamt)";
+constexpr std::string_view kLabelFragment = R"((?i)tota+l|\bsum(m[ae])?\b|gesamt)";
 // Further summaries and notes may follow a total.
 constexpr uint64_t kMaxFooterRows = 8;
 // With fewer, the last of some numbers is too often their sum by chance.
@@ -98,27 +100,49 @@ class TotalFinder {
     return {number == 0 && has_likely_label_ && format_.total_row == "skip" ? row_count_ : number};
   }
 
-  // Of the last rows, one that is the exact sum of the rows above it, and that either is the first to leave a
-  // column empty or has a word such as Total. Zero if there is none.
+  // The first of the last rows that IsFooterTotal, or zero.
   uint64_t FindTotalInFooter() const {
-    std::vector<std::string> positions = {fmt::format("min(if({} AND position + {} > {}, position, NULL))",
-                                                      FormatMatch(kLabelFragment), kMaxFooterRows,
-                                                      row_count_)};
-    for (const size_t column : std::views::keys(layout_.column_fields))
-      positions.push_back(fmt::format("min(if({} IS NULL, position, NULL))", GetPositionalName(column)));
-    for (const SqlRow& row :
-         QueryRows(fmt::format("SELECT DISTINCT position FROM (SELECT unnest([{}]) AS position FROM {}) "
-                               "WHERE position > 2 AND position + {} > {} ORDER BY 1",
-                               JoinSql(positions), rows_, kMaxFooterRows, row_count_))) {
-      const uint64_t position = std::get<BigInt>(row[0]).get_ui();
-      for (const size_t column : std::views::keys(layout_.column_fields)) {
-        if (IsNumberType(table_.columns[column].type) && IsSumOfRowsAbove(column, position)) return position;
-      }
+    std::vector<std::string> items;
+    items.reserve(table_.columns.size() + 1);
+    for (const size_t column : GetAllColumnIndexes(table_))
+      items.push_back(
+          fmt::format("coalesce(min(if({} IS NULL, position, NULL)), 0)", GetPositionalName(column)));
+    items.push_back(fmt::format("coalesce(min(if({} AND position + {} > {}, position, NULL)), 0)",
+                                FormatMatch(kLabelFragment), kMaxFooterRows, row_count_));
+    const SqlRow row = QueryRows(fmt::format("SELECT {} FROM {}", JoinSql(items), rows_))[0];
+    std::vector<uint64_t> positions(row.size());
+    std::ranges::transform(row, positions.begin(),
+                           [](const SqlValue& value) { return std::get<BigInt>(value).get_ui(); });
+    for (const uint64_t position : std::set(positions.begin(), positions.end())) {
+      if (position >= kMinRowsOfUnlabeledTotal && position + kMaxFooterRows > row_count_ &&
+          IsFooterTotal(position, position == positions.back(), positions))
+        return position;
     }
     return 0;
   }
 
-  // A sum of few or small integers is too often met by chance.
+  // Such a row has a sum of the rows above it, and two of these: a label, no other number, and a field to the
+  // left of the sum that it is the first to leave empty. `first_null_positions` is by column.
+  bool IsFooterTotal(uint64_t position, bool has_label,
+                     const std::vector<uint64_t>& first_null_positions) const {
+    const SqlRow row = QueryRows(fmt::format("FROM {} WHERE position = {}", rows_, position))[0];
+    std::optional<size_t> last_sum_field;
+    size_t first_gap_field = SIZE_MAX;
+    bool has_only_sums = true;
+    for (const auto& [column, field] : layout_.column_fields) {
+      if (first_null_positions[column] == position) first_gap_field = std::min(first_gap_field, field);
+      if (!IsNumberType(table_.columns[column].type) || IsNull(row[column])) continue;
+      if (IsSumOfRowsAbove(column, position)) {
+        last_sum_field = std::max(last_sum_field.value_or(0), field);
+      } else {
+        has_only_sums = false;
+      }
+    }
+    if (!last_sum_field) return false;
+    return first_gap_field < *last_sum_field ? has_label || has_only_sums : has_label && has_only_sums;
+  }
+
+  // A sum of few or small integers is too often met by chance, as is a repeated posting in a balanced ledger.
   bool IsSumOfRowsAbove(size_t column, uint64_t position) const {
     return std::ranges::any_of(
         ListSpellings(GetPositionalName(column), kDoubleType, format_), [&](const Spelling& spelling) {
@@ -126,6 +150,7 @@ class TotalFinder {
                       fmt::format(
                           "SELECT max(if(position = {0}, number, NULL)) AS total FROM (SELECT position, "
                           "TRY_CAST({1} AS DOUBLE) AS number FROM {2} WHERE position <= {0}) HAVING "
+                          "max(if(position = {0} - 1, number, NULL)) IS DISTINCT FROM total AND "
                           "isfinite(total) AND abs(sum(number) - 2 * total) <= 1e-9 * abs(total) AND "
                           "count(nullif(number, 0)) >= {3} AND (abs(total) >= 100 OR total <> round(total))",
                           position, spelling.canonical_text, rows_, kMinRowsOfUnlabeledTotal))

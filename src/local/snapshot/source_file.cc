@@ -52,6 +52,13 @@ void ReadUniqueRanges(TaskDatabase& database, const TableDefinition& table, Sour
       items.push_back(fmt::format("min({0}), max({0})", GetPositionalName(index)));
     }
   }
+  const size_t unique_column_count = columns.size();
+  for (size_t index = 0; index < table.columns.size(); ++index) {
+    if (table.columns[index].type.kind != TypeKind::kDate) continue;
+    columns.push_back(index);
+    items.push_back(
+        fmt::format("if(count({0}) = count(*), min({0}), NULL), max({0})", GetPositionalName(index)));
+  }
   if (columns.empty()) return;
   const SqlRow row = database.GetConnection()
                          .QueryRows(fmt::format("SELECT {} FROM {}", JoinSql(items),
@@ -59,8 +66,9 @@ void ReadUniqueRanges(TaskDatabase& database, const TableDefinition& table, Sour
                          .rows[0];
   for (size_t index = 0; index < columns.size(); ++index) {
     if (IsNull(row[2 * index])) continue;
-    file.unique_ranges[columns[index]] = {std::get<BigInt>(row[2 * index]).get_si(),
-                                          std::get<BigInt>(row[2 * index + 1]).get_si()};
+    auto& ranges = index < unique_column_count ? file.unique_ranges : file.date_ranges;
+    ranges[columns[index]] = {std::get<BigInt>(row[2 * index]).get_si(),
+                              std::get<BigInt>(row[2 * index + 1]).get_si()};
   }
 }
 

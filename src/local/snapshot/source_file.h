@@ -30,7 +30,8 @@ struct SourceFile {
   bool has_total_row = false;  // after the `row_count` rows
   // By column of a unique key, if it is NOT NULL and its values are integers within int64_t.
   std::map<size_t, IntegerRange> unique_ranges;
-  std::string worker;  // one task may read several files with the same worker
+  std::string worker;      // one task may read several files with the same worker
+  DateRanges date_ranges;  // read with `unique_ranges`
 };
 
 struct InspectionOptions {

@@ -21,7 +21,7 @@ constexpr MessageType MakeWorkerMessageType(std::string_view name) {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceFile, path, row_count, is_clusterable, csv_format,
                                    hot_key_row_counts, version, content_hash, file_hash, partition_values,
-                                   has_total_row, unique_ranges, worker)
+                                   has_total_row, unique_ranges, worker, date_ranges)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InspectionOptions, original_path, reads_unique_ranges)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotRequest, table, owner, files, worker_count, base, replaced_dates,
                                    rewrites_base, domain_tables, suspects)
