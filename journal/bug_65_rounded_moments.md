@@ -1,6 +1,6 @@
 # Bug 65: Rounded or compared moments fell on the other side of a tie (partly fixed)
 
-- **Found by:** an earlier session, which documented it; reproduced by an independent test, by a model.
+- **Found by:** the developers, who documented it; reproduced by an independent test, by a model.
 - **Symptom:** `round(stddev_pop(x), 2)` of 36.84, 37.83, 36.84, 37.83 was 0.5, and is 0.49 in DuckDB for every order. `corr >= 1` of three collinear
   points differed too.
 - **Cause:** Tercet computed exact moments. DuckDB casts each value to DOUBLE, and rounds each of its Welford updates. Its result depends on the order of

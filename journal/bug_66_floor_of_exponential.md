@@ -1,6 +1,6 @@
 # Bug 66: `floor(exp(ln(x)))` differed by one (partly fixed)
 
-- **Found by:** an earlier session, which documented it; reproduced by an independent test, by a model.
+- **Found by:** the developers, who documented it; reproduced by an independent test, by a model.
 - **Symptom:** 438975 instead of 438976.
 - **Cause:** Shares round `ln` and `exp` correctly. glibc misrounds 1 and 10 of 20,000 values, and the true value of the composition is an integer.
 - **Fix:** An exponential of a logarithm on shares is refused under `floor`, `ceil`, `trunc`, `=` and `<>`, with `round(..., 9)` as the remedy.

@@ -1,6 +1,6 @@
 # Bug 67: NaN had no sign
 
-- **Found by:** an earlier session, which documented it; reproduced by an independent test, by a model.
+- **Found by:** the developers, who documented it; reproduced by an independent test, by a model.
 - **Symptom:** `sum(x) / sum(x)` of zeros was `nan`, and is `-nan` in DuckDB on x86-64. `max(x)` of a stored `-nan` was `nan`.
 - **Cause:** Shares had one encoding of NaN.
 - **Fix:** The encoding keeps the sign. The one order key behind all comparisons and groupings ignores it, as it ignores that of zero. `nan_propagation.cc`

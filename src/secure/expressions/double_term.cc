@@ -134,7 +134,8 @@ ValueId SetNanSign(const RowOperations& rows, ValueId word, const DoubleTerm& te
                        GetOperand(rows, term.is_positive_nan)},
                       [](CircuitBuilder& builder, auto words) {
                         Word result = words[0];
-                        result.back() = builder.Xor(result.back(), builder.And(words[1][0], CircuitBuilder::Not(words[2][0])));
+                        result.back() = builder.Xor(
+                            result.back(), builder.And(words[1][0], CircuitBuilder::Not(words[2][0])));
                         return result;
                       });
 }

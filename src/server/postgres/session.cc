@@ -267,9 +267,7 @@ std::vector<std::string> Session::ReadParameterLiterals(FieldReader& reader, Pre
         type = GetResultType(inferred.type.value_or(kVarcharType)).oid;
         // Where a string means the same, it stays one, as in the texts that owners have approved.
         if (is_timestamp)
-          type = inferred.is_overloaded && (type == TypeOid::kDate || type == TypeOid::kTimestamp)
-                     ? TypeOid::kTimestamp
-                     : TypeOid::kText;
+          type = inferred.is_overloaded && type == TypeOid::kTimestamp ? TypeOid::kTimestamp : TypeOid::kText;
       }
     }
     literals.push_back(FormatParameter(type, binary_flags[index], value));

@@ -28,3 +28,8 @@ def case_time_of_day_with_cast(federation: Federation) -> None:
     """The control: an explicit cast."""
     sql = "SELECT max(date_diff('hour', trade_date, %s::TIMESTAMP)) FROM t"
     check_parameter(federation, sql, JDBC_TIMESTAMP, 42)
+
+
+def case_timestamp_minus_date(federation: Federation) -> None:
+    """As in PostgreSQL, `? - trade_date` stays a number of days."""
+    check_parameter(federation, "SELECT count(*) FROM t WHERE %s - trade_date > 0", JDBC_TIMESTAMP, 4)
