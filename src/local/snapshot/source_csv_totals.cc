@@ -185,6 +185,15 @@ class TotalFinder {
     has_possible_label_ = IsSet(row[5]);
   }
 
+  // Whether only the last row leaves the first of the table's fields empty, which usually identifies a row.
+  bool HasLeadingGap() const {
+    const size_t column = std::ranges::min_element(layout_.column_fields, {}, [](const auto& entry) {
+                            return entry.second;
+                          })->first;
+    return IsSet(QueryRows(fmt::format("SELECT bool_and(({} IS NULL) = (position = {})) FROM {}",
+                                       GetPositionalName(column), row_count_, rows_))[0][0]);
+  }
+
   static std::string NormalizeWords(std::string name) {
     std::ranges::replace_if(name, [](char character) { return character == '_' || character == '\\'; }, ' ');
     return name;
@@ -211,8 +220,9 @@ class TotalFinder {
       has_zero_sum |= IsSet(result[2]);
     }
     // Any groups of a ledger may add up to zero, so only a last row that is set apart is a total of zero.
-    const bool may_be_zero = has_likely_label_ || (has_label_ ? has_possible_label_ && !has_name_
-                                                              : has_gap_ && sums.has_only_sums);
+    const bool may_be_zero =
+        has_likely_label_ || (has_label_ ? has_possible_label_ && !has_name_
+                                         : has_gap_ && (sums.has_only_sums || HasLeadingGap()));
     sums.has_sum |= has_zero_sum && may_be_zero;
     return sums;
   }

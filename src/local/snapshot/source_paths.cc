@@ -62,6 +62,9 @@ std::vector<std::string> ListNames(const fs::path& directory) {
   }
   if (error) FailSourceRead(directory, error);
   CheckTableLog(directory);
+  const fs::path target = fs::canonical(directory, error);
+  if (error) FailSourceRead(directory, error);
+  CheckTableLog(target);
   std::ranges::sort(names);
   return names;
 }
