@@ -455,7 +455,12 @@ LoggedBatch& LogState::GetBatch(const std::string& batch_id) {
 }
 
 void LogState::UpdateUnfinishedBatches(const LogEntry& entry, LoggedBatch& batch) {
-  if (batch.finish_time == 0) last_relevant_indexes_[batch.record->recipient] = entry.position.index;
+  if (batch.finish_time == 0) {
+    last_relevant_indexes_[batch.record->recipient] = entry.position.index;
+    for (const auto& [table, parts] : batch.record->versions) {
+      for (const auto& [owner, version] : parts) last_relevant_indexes_[owner] = entry.position.index;
+    }
+  }
   if (batch.IsFinished()) {
     if (batch.finish_time == 0) batch.finish_time = entry.unix_time;
     unfinished_batch_ids_.erase(batch.record->batch_id);

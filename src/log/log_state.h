@@ -160,7 +160,7 @@ class LogState {
   const std::set<std::string>& GetUnfinishedBatchIds() const { return unfinished_batch_ids_; }
   // The batches with a query that AwaitsReceipt.
   const std::set<std::string>& GetUnreceivedBatchIds() const { return unreceived_batch_ids_; }
-  // Of the last entry that `organization` made, or that changed a batch whose recipient it is; else 0.
+  // Of the last entry that `organization` made, or that changed a batch for it or on its snapshots; else 0.
   uint64_t GetLastRelevantIndex(const std::string& organization) const;
   // Of all batches.
   const std::set<std::string>& GetRecipients() const { return recipients_; }

@@ -1,5 +1,6 @@
 // Keeps the answers of a recipient that has left within its reach (I12). The computing parties still accept
-// its coordinator, which can read the log up to its last batch and fetch its output shares, and nothing else.
+// its coordinator, which can read the log up to its last batch, its ledger marks and its output shares, and
+// nothing else.
 #pragma once
 
 #include <set>

@@ -41,7 +41,7 @@ LedgerMarkSet LedgerMarks::StoreForeignMarks(const std::string& organization, co
           nlohmann::json::parse(*text).get<LedgerMarkSet>();
   }
   LedgerMarkSet& known_marks = foreign_marks_[organization];
-  MergeMarks(known_marks, marks);
+  if (context_.federation.organizations.contains(organization)) MergeMarks(known_marks, marks);
   if (known_marks == stored_marks_[organization]) return known_marks;
   try {
     store_.WriteValue(organization, nlohmann::json(known_marks).dump());
@@ -122,7 +122,6 @@ void LedgerMarks::UpdateWitnesses() {
 }
 
 void LedgerMarks::FetchMarks() {
-  if (context_.log.HasLeft()) return;
   RunInParallel(witnesses_.size(), [&](size_t index) {
     if (const std::scoped_lock lock(mutex_); last_exchanges_.contains(witnesses_[index])) return;
     index == 0 ? ExchangeMarks(witnesses_[index], kCallTimeout) : TryExchangeMarks(witnesses_[index]);

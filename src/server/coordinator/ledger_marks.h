@@ -28,11 +28,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerMark, sequence_number, mark, last_log_i
 using LedgerMarkSet = std::map<std::string, LedgerMark>;
 
 // From a coordinator to a witness, which is a computing party. The response is the union with its stored set.
+// A former member only reads that set.
 inline constexpr Method<LedgerMarkSet, LedgerMarkSet> kExchangeLedgerMarks{
     {.name = "ledger.exchange_marks",
      .sender_roles = {Role::kCoordinator},
      .request_class = EgressClass::kControl,
-     .response_class = EgressClass::kControl}};
+     .response_class = EgressClass::kControl,
+     .allows_former_members = true}};
 
 // Thread-safe.
 class LedgerMarks {

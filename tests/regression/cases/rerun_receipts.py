@@ -1,7 +1,7 @@
 """A rerun has the policy and the inputs of its original, since both wait for the recipient's receipt."""
 
 import recovery
-from support import Federation, check_condition, check_rows, check_success, is_refusal
+from support import Federation, check_condition, check_rows, check_success, is_refusal, wait_until
 
 FETCH_ARGUMENTS = ("fetch", "night", "--wait", "--format", "csv")
 ORGANIZATIONS = (*recovery.ORGANIZATIONS, "e")
@@ -66,3 +66,20 @@ def case_receipt_ends_pin_and_policy_wait(federation: Federation) -> None:
     result = federation.run_command("policy", "show")
     check_condition("to store the answers" not in result.output, "no wait for the recipient", result)
     check_rows(federation.run_query(query_file), [["40002"]])
+
+
+def case_rerun_after_ended_approval_and_long_outage(federation: Federation) -> None:
+    """An overflowed query is answered, although its recipient is down until a policy ends its approval."""
+    submit_overflowing_batch(federation)
+    text = 'size_disclosure = "approved_queries"\n' + (federation.directory / "federation.toml").read_text()
+    recovery.accept_policy(federation, federation.write_file("changed.toml", text), *ORGANIZATIONS)
+    commit_without_recipient(federation)
+
+    def runs_new_policy(organization: str) -> bool:
+        result = federation.run_command("policy", "show", "--format", "json", organization=organization)
+        return "approved_queries" in result.stdout
+
+    has_changed = wait_until(lambda: all(map(runs_new_policy, recovery.ORGANIZATIONS)), 300)
+    check_condition(has_changed, "the new policy", "a wait for the recipient")
+    federation.control_nodes("restart", "e")
+    check_rows(federation.run_command(*FETCH_ARGUMENTS, organization="e"), [["40001"]])
