@@ -1,16 +1,32 @@
 #include "compiler/import/contributor_tests.h"
 
 #include <algorithm>
+#include <cmath>
+#include <limits>
 
 #include "compiler/import/contributor_column.h"
+#include "compiler/lineage/literals.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
 
 namespace tercet {
 namespace {
 
+// The index of the LeafColumn that stands for a count of a leaf's rows.
+constexpr size_t kCountColumnIndex = SIZE_MAX;
+
 bool IsEquality(const ExpressionPtr& predicate) {
   return IsCallOf(predicate, {Function::kEqual, Function::kIsNotDistinctFrom});
+}
+
+// Whether `condition` is `high IS NULL OR comparison`, where `comparison` has the operand `high`.
+bool IsOptionalBound(const ExpressionPtr& condition, const ExpressionPtr& comparison) {
+  return IsCallOf(condition, {Function::kOr}) && condition->arguments.size() == 2 &&
+         IsOrderComparison(comparison) && GetColumns(comparison).size() > 1 &&
+         std::ranges::any_of(condition->arguments, [&](const ExpressionPtr& test) {
+           return IsCallOf(test, {Function::kIsNull}) && IsColumn(test->arguments[0]) &&
+                  ReadsOnly(test, GetPlainColumns(comparison->arguments));
+         });
 }
 
 // The columns that `expression` reads outside of predicates.
@@ -18,6 +34,60 @@ void CollectOperands(const ExpressionPtr& expression, ColumnSet& operands) {
   if (IsColumn(expression)) operands.insert(expression->column);
   if (expression->type.kind == TypeKind::kBoolean) return;
   for (const ExpressionPtr& argument : expression->arguments) CollectOperands(argument, operands);
+}
+
+ExpressionPtr StripNumericCasts(const ExpressionPtr& expression) {
+  const ExpressionPtr operand = FindCastOperand(expression);
+  return StripLosslessCasts(operand ? operand : expression);
+}
+
+// The literal of `column + literal` or, negated, of `column - literal`.
+std::optional<double> FindOffset(const ExpressionPtr& bound) {
+  if (!IsCallOf(bound, {Function::kAdd, Function::kSubtract}) || bound->arguments.size() != 2)
+    return std::nullopt;
+  const std::optional<double> offset = FindLiteralNumber(bound->arguments[1]);
+  return offset && bound->function == Function::kSubtract ? std::optional(-*offset) : offset;
+}
+
+struct BandLimit {
+  size_t column_index = 0;
+  double offset = 0;
+};
+
+// Whether the ranges in the constant rows `leaf` share at most their ends. NULL is no limit.
+bool HasDisjointRanges(const PlanPtr& leaf, BandLimit lower, BandLimit upper) {
+  constexpr double kInfinity = std::numeric_limits<double>::infinity();
+  const auto get_limit = [&](const SqlRow& row, BandLimit limit, double default_limit) {
+    const SqlValue& value = row[limit.column_index];
+    if (const auto* integer = std::get_if<BigInt>(&value))
+      return limit.offset + (integer->get_d() / std::pow(10.0, leaf->columns[limit.column_index].type.scale));
+    const auto* number = std::get_if<double>(&value);
+    return number == nullptr || std::isnan(*number) ? default_limit : limit.offset + *number;
+  };
+  std::multiset<std::pair<double, double>> ranges;
+  for (const SqlRow& row : std::get<Values>(leaf->op).rows)
+    ranges.emplace(get_limit(row, lower, -kInfinity), get_limit(row, upper, kInfinity));
+  return std::ranges::adjacent_find(ranges, [](const auto& left, const auto& right) {
+           return left.second > right.first || left.first == right.first || left.second == right.second;
+         }) == ranges.end();
+}
+
+// Whether every value that passes `upper` is smaller than all that pass `lower`. Both compare one column with
+// a constant.
+bool EndsBefore(const ExpressionPtr& upper, const ExpressionPtr& lower) {
+  if ((!IsEquality(upper) && !IsCallOf(upper, {Function::kLess, Function::kLessEqual})) ||
+      (!IsEquality(lower) && !IsCallOf(lower, {Function::kGreater, Function::kGreaterEqual})))
+    return false;
+  const SqlValue& end = upper->arguments[1]->value;
+  const SqlValue& start = lower->arguments[1]->value;
+  return end < start ||
+         (end == start && (upper->function == Function::kLess || lower->function == Function::kGreater));
+}
+
+// The operands of the order comparison `predicate`, the smaller one first.
+std::pair<ExpressionPtr, ExpressionPtr> SortOperands(const ExpressionPtr& predicate) {
+  const size_t index = IsCallOf(predicate, {Function::kLess, Function::kLessEqual}) ? 0 : 1;
+  return {StripNumericCasts(predicate->arguments[index]), StripNumericCasts(predicate->arguments[1 - index])};
 }
 
 }  // namespace
@@ -60,11 +130,20 @@ void ContributorTests::TraceNode(const PlanPtr& node) {
     }
   }
   for (const auto& [call, column] : ListCalls(node)) {
-    for (const ExpressionPtr& argument : call.arguments) origins_[column.id].merge(TraceValue(argument));
+    LeafColumns operands;
+    for (const ExpressionPtr& argument : call.arguments) operands.merge(TraceValue(argument));
     // A rank or a count of the rows of another table is one more of its columns.
-    if (contains_scan || !origins_[column.id].empty()) continue;
-    for (const PlanColumn& input : node->inputs[0]->columns)
-      origins_[column.id].merge(TraceValue(MakeColumn(input)));
+    if (!contains_scan && operands.empty()) {
+      for (const PlanColumn& input : node->inputs[0]->columns) operands.merge(TraceValue(MakeColumn(input)));
+    }
+    for (LeafColumn operand : operands) {
+      // A count of identifiers is no identifier.
+      if (aggregate != nullptr && IsCount(call)) {
+        if (operand.leaf == scan_) continue;
+        operand.index = kCountColumnIndex;
+      }
+      origins_[column.id].insert(operand);
+    }
   }
   const auto* join = node->GetIf<Join>();
   if (join != nullptr && join->type == JoinType::kLeft && !ancestors_.contains(node->inputs[1]))
@@ -91,12 +170,20 @@ void ContributorTests::CollectTests(const ExpressionPtr& expression, bool is_con
   if (is_conjunct && IsCallOf(expression, {Function::kNotEqual})) exclusions_.insert(expression);
   if (is_conjunct && IsCallOf(expression, {Function::kNot}) && IsCallOf(first, {Function::kIn}))
     exclusions_.insert(first);
+  // `customer > 0` excludes placeholders.
+  if (is_conjunct && IsCallOf(expression, {Function::kGreater, Function::kGreaterEqual}) && IsColumn(first) &&
+      scan_copies_.contains(first->column) &&
+      FindLiteralNumber(expression->arguments[1]).value_or(2) <=
+          (expression->function == Function::kGreater ? 0 : 1))
+    exclusions_.insert(expression);
   if (expression->type.kind == TypeKind::kBoolean &&
       !IsCallOf(expression, {Function::kAnd, Function::kOr, Function::kNot}))
     tests_.push_back({expression, is_conjunct, is_in_last_call});
   if (expression->type.kind != TypeKind::kBoolean) calculations_.push_back(expression);
-  for (const ExpressionPtr& argument : expression->arguments)
-    CollectTests(argument, is_conjunct && IsCallOf(expression, {Function::kAnd}), is_in_last_call, visited);
+  for (const ExpressionPtr& argument : expression->arguments) {
+    const bool is_required = IsCallOf(expression, {Function::kAnd}) || IsOptionalBound(expression, argument);
+    CollectTests(argument, is_conjunct && is_required, is_in_last_call, visited);
+  }
 }
 
 ContributorTests::LeafColumns ContributorTests::TraceValue(const ExpressionPtr& expression) const {
@@ -196,18 +283,63 @@ bool ContributorTests::ReadsSeries(const ExpressionPtr& predicate) const {
   });
 }
 
+bool ContributorTests::FormsBands(const Test& lower, const Test& upper) const {
+  if (!lower.is_conjunct || !upper.is_conjunct || !IsOrderComparison(lower.predicate) ||
+      !IsOrderComparison(upper.predicate))
+    return false;
+  const auto [low, value] = SortOperands(lower.predicate);
+  const auto [other_value, high] = SortOperands(upper.predicate);
+  const LeafColumns lows = TraceValue(low);
+  const LeafColumns highs = TraceValue(high);
+  if (value->type.kind == TypeKind::kVarchar || lows.size() != 1 || highs.size() != 1 || ReadsSeries(value) ||
+      !AreEqual(value, other_value))
+    return false;
+  const auto& [leaf, lower_index] = *lows.begin();
+  const size_t upper_index = highs.begin()->index;
+  const auto changes_bound = [&](const ExpressionPtr& calculation) {
+    if (FindOffset(calculation) && (AreEqual(calculation, low) || AreEqual(calculation, high))) return false;
+    const LeafColumns columns = TraceValue(calculation);
+    return calculation->kind != ExpressionKind::kCast && !IsCallOf(calculation, {Function::kCoalesce}) &&
+           calculation->type.kind != TypeKind::kVarchar && (columns == lows || columns == highs);
+  };
+  // Another series can select the rows that are outside of a band.
+  const auto links_series = [&](const Test& test) {
+    std::set<PlanPtr> leaves;
+    for (const LeafColumn& column : TraceValue(test.predicate)) {
+      if (series_.contains(column.leaf)) leaves.insert(column.leaf);
+    }
+    return leaves.size() > 1 && leaves.contains(lows.begin()->leaf);
+  };
+  if (leaf != highs.begin()->leaf || !series_.contains(leaf) ||
+      std::max(lower_index, upper_index) == kCountColumnIndex ||
+      std::ranges::any_of(calculations_, changes_bound) || std::ranges::any_of(tests_, links_series))
+    return false;
+  if (leaf->GetIf<Values>() == nullptr)
+    return std::ranges::none_of(TraceValue(value),
+                                [&](const LeafColumn& column) { return identifiers_.contains(column); });
+  return HasDisjointRanges(leaf, {lower_index, FindOffset(low).value_or(0)},
+                           {upper_index, FindOffset(high).value_or(0)});
+}
+
+bool ContributorTests::IsBandLimit(const Test& test) const {
+  return std::ranges::any_of(
+      tests_, [&](const Test& other) { return FormsBands(test, other) || FormsBands(other, test); });
+}
+
 bool ContributorTests::CanSeparateContributors(const Test& test) const {
   const ExpressionPtr& predicate = test.predicate;
   const bool compares_leaves = ComparesLeaves(predicate);
-  if (!ReadsSeries(predicate)) return false;
+  if (!ReadsSeries(predicate) || IsBandLimit(test)) return false;
   bool reads_identifier = false;
   bool reads_scan = false;
   bool reads_attribute = false;
+  bool reads_chosen_attribute = false;
   bool reads_unjoined_series = false;
   for (const LeafColumn& column : TraceValue(predicate)) {
     reads_identifier |= identifiers_.contains(column);
     reads_scan |= column.leaf == scan_;
     reads_attribute |= attributes_.contains(column.leaf);
+    reads_chosen_attribute |= attributes_.contains(column.leaf) && HasChosenRows(column.leaf, federation_);
     reads_unjoined_series |=
         CanRepeatRows(column.leaf) && std::ranges::count(joined_, column.leaf, &LeafColumn::leaf) == 0;
   }
@@ -216,7 +348,9 @@ bool ContributorTests::CanSeparateContributors(const Test& test) const {
   if (!reads_unjoined_series ||
       (compares_leaves && IsEquality(predicate) && (test.is_conjunct || test.is_in_last_call)))
     return false;
-  if (!reads_scan) return reads_attribute;
+  if (!reads_scan && !reads_attribute) return false;
+  // The recipient can give each contributor a value of its own.
+  if (!reads_scan && reads_chosen_attribute) return true;
   // A threshold of an amount or a date names no contributor.
   return !IsOrderComparison(predicate) || predicate->arguments[0]->type.kind == TypeKind::kVarchar;
 }
@@ -258,21 +392,24 @@ std::vector<ExpressionPtr> ContributorTests::ListSelections(bool includes_exclus
   return selections;
 }
 
-std::map<size_t, SqlValue> ContributorTests::ListFixedColumns() const {
-  std::map<size_t, SqlValue> fixed;
+std::multimap<size_t, ExpressionPtr> ContributorTests::ListConstantBounds() const {
+  std::multimap<size_t, ExpressionPtr> bounds;
   for (const Test& test : tests_) {
     const std::vector<ExpressionPtr>& operands = test.predicate->arguments;
-    if (test.is_conjunct && IsEquality(test.predicate) && IsColumn(operands[0]) && IsConstant(operands[1]) &&
-        scan_copies_.contains(operands[0]->column))
-      fixed[TraceValue(operands[0]).begin()->index] = operands[1]->value;
+    if (test.is_conjunct && (IsEquality(test.predicate) || IsOrderComparison(test.predicate)) &&
+        IsColumn(operands[0]) && IsConstant(operands[1]) && scan_copies_.contains(operands[0]->column))
+      bounds.emplace(TraceValue(operands[0]).begin()->index, test.predicate);
   }
-  return fixed;
+  return bounds;
 }
 
 bool ContributorTests::DiffersByContributors(const ContributorTests& other) const {
-  const std::map<size_t, SqlValue> other_fixed = other.ListFixedColumns();
-  for (const auto& [column, value] : ListFixedColumns()) {
-    if (other_fixed.contains(column) && other_fixed.at(column) != value) return false;
+  const std::multimap<size_t, ExpressionPtr> other_bounds = other.ListConstantBounds();
+  for (const auto& [column, bound] : ListConstantBounds()) {
+    for (const auto& [other_column, other_bound] : other_bounds) {
+      if (column == other_column && (EndsBefore(bound, other_bound) || EndsBefore(other_bound, bound)))
+        return false;
+    }
   }
   return !std::ranges::is_permutation(
       ListSelections(/*includes_exclusions=*/true), other.ListSelections(/*includes_exclusions=*/true),

@@ -58,11 +58,15 @@ class ContributorTests {
   bool CanRepeatRows(const PlanPtr& leaf) const;
   // Fills `series_`.
   void FindSeries();
+  // Whether the conjuncts `lower` and `upper` confine one value to the range between two columns of a series,
+  // and those ranges are disjoint. A table's ranges count as disjoint unless the value is an identifier.
+  bool FormsBands(const Test& lower, const Test& upper) const;
+  bool IsBandLimit(const Test& test) const;
   bool CanSeparateContributors(const Test& test) const;
   // The tests of identifiers against constants, with all columns replaced by one.
   std::vector<ExpressionPtr> ListSelections(bool includes_exclusions) const;
-  // The constants that conjuncts equate columns of the scan with, by column index.
-  std::map<size_t, SqlValue> ListFixedColumns() const;
+  // The conjuncts that compare a column of the scan with a constant, by column index.
+  std::multimap<size_t, ExpressionPtr> ListConstantBounds() const;
 
   const Federation& federation_;
   PlanPtr aggregate_;
@@ -71,7 +75,7 @@ class ContributorTests {
   ColumnSet scan_copies_;  // the columns that equal one of the scan
   std::vector<Test> tests_;
   std::vector<ExpressionPtr> calculations_;  // the operations that are no predicates
-  std::set<ExpressionPtr> exclusions_;       // the tests of the conjuncts `a <> b` and `a NOT IN (...)`
+  std::set<ExpressionPtr> exclusions_;  // the tests of the conjuncts `a <> b`, `a > 0` and `a NOT IN (...)`
   LeafColumns grouped_;
   LeafColumns identifiers_;           // the rule's column, the unique keys, and what equals them
   LeafColumns joined_;                // equal to a value of `lookups_` or `attributes_`

@@ -129,6 +129,18 @@ void LineageTracer::TraceSummary(const AggregateCall& call, ColumnId column, con
   }
 }
 
+double LineageTracer::CountMatchingRows(ColumnId scan_id, const std::set<ColumnId>& other_scans) const {
+  const Leaf& leaf = leaves_.at(scan_id);
+  std::set<size_t> join_columns;
+  for (const Source& column : leaf.columns) {
+    for (const Source& equal : graph_.AddEqualSources({column}, /*requires_many_values=*/false)) {
+      if (other_scans.contains(equal.origin.scan_id)) join_columns.insert(column.origin.column.column);
+    }
+  }
+  return std::min(leaf.row_count, static_cast<double>(options_.count_matches(
+                                      leaf.columns.begin()->origin.column.table, join_columns)));
+}
+
 void LineageTracer::TraceSummaryLabels(const AggregateCall& call, ColumnId column,
                                        const IdentifiedScans& scans) {
   std::set<ColumnId> hidden_scans;
@@ -143,7 +155,7 @@ void LineageTracer::TraceSummaryLabels(const AggregateCall& call, ColumnId colum
   const std::set<ColumnId> lookups = AddLookupScans(hidden_scans);
   double match_count = 1;
   for (const ColumnId scan : releasable_scans) {
-    if (!lookups.contains(scan)) match_count *= leaves_.at(scan).row_count;
+    if (!lookups.contains(scan)) match_count *= CountMatchingRows(scan, lookups);
   }
   for (const ColumnId scan : releasable_scans) {
     // The result counts as one more column of constant rows in that scan.
@@ -162,7 +174,8 @@ bool LineageTracer::RecordQuantile(const AggregateCall& call, const IdentifiedSc
   std::set<double>& fractions = quantile_fractions_[{value.column, has_key}];
   for (const ExpressionPtr& fraction : std::span(call.arguments).subspan(1))
     fractions.insert(FindLiteralNumber(fraction).value_or(0));
-  return fractions.size() > (has_key ? kMaxQuantilesPerKey : kFewValuesBound);
+  return (has_key && CountUnitedSeriesValues(scans) > kMaxQuantilesPerKey) ||
+         fractions.size() > (has_key ? kMaxQuantilesPerKey : kFewValuesBound);
 }
 
 Resolution LineageTracer::GetCountResolution(const AggregateCall& call) {
@@ -221,12 +234,37 @@ bool LineageTracer::CountsRows(const AggregateCall& call) {
 void LineageTracer::RecordCallConditions(const AggregateCall& call) {
   if (call.function == Function::kProduct)
     links_.RecordNonlinearCall(TraceValues(call.arguments), /*is_rounding=*/false);
+  for (const ExpressionPtr& argument : call.arguments) {
+    if (call.is_distinct && !IsSeparable(argument, /*requires_many_values=*/false))
+      links_.RecordNonlinearCall(TraceValue(argument), /*is_rounding=*/true);
+  }
   for (const ExpressionPtr& expression : GetExpressions(Aggregate{.calls = {call}})) {
     RecordPartialEqualities(expression);
     Sources conditions = TraceValue(expression);
     std::erase_if(conditions, [](const auto& entry) { return entry.second.IsExact(); });
     MergeSources(selectors_, conditions);
   }
+}
+
+void LineageTracer::RecordNonlinearResults(const PlanPtr& plan, const std::vector<ExpressionPtr>& groups) {
+  const std::set<Source> grouping = ListExactSources(TraceValues(groups));
+  const auto record_operands = [&](const ExpressionPtr& expression) {
+    if (IsSeparable(expression, /*requires_many_values=*/false)) return;
+    const Sources operands = TraceValue(expression);
+    const bool reads_label = std::ranges::any_of(ListExactSources(operands), [&](const Source& source) {
+      return graph_.IsReleasable(source.origin) && grouping.contains(source);
+    });
+    // An extreme of amounts that each day's rate converts is as ordinary as their rounding.
+    links_.RecordNonlinearCall(operands, /*is_rounding=*/!reads_label);
+  };
+  for (const auto& [call, column] : ListCalls(plan)) {
+    if (call.is_distinct ||
+        (!IsCount(call) && call.function != Function::kSum && call.function != Function::kAvg))
+      std::ranges::for_each(GetExpressions(Aggregate{.calls = {call}}), record_operands);
+  }
+  const auto* window = plan->GetIf<Window>();
+  for (const ExpressionPtr& key : window == nullptr ? groups : GetExpressions(Window{groups, window->order}))
+    record_operands(key);
 }
 
 std::set<Source> LineageTracer::TraceAggregate(const PlanPtr& plan, const Aggregate& aggregate) {
@@ -252,6 +290,7 @@ std::set<Source> LineageTracer::TraceAggregate(const PlanPtr& plan, const Aggreg
   for (size_t index = 0; index < groups.size(); ++index)
     sources_[plan->columns[index].id] =
         SummarizeSources(TraceGroup(plan->inputs[0], groups[index]), scans, kGroup);
+  RecordNonlinearResults(plan, groups);
   return graph_.AddEqualSources(ListExactSources(scans.group_sources), /*requires_many_values=*/false);
 }
 

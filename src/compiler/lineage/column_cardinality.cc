@@ -18,6 +18,17 @@ std::optional<uint64_t> CountPublicValues(const Catalog& catalog, const ColumnRe
   return values.size();
 }
 
+std::map<SqlRow, uint64_t> CountRowsByValues(const std::vector<SqlRow>& rows,
+                                             const std::set<size_t>& columns) {
+  std::map<SqlRow, uint64_t> row_counts;
+  for (const SqlRow& row : rows) {
+    SqlRow combination;
+    for (const size_t column : columns) combination.push_back(row[column]);
+    ++row_counts[combination];
+  }
+  return row_counts;
+}
+
 bool HasFewValuesOrDates(const Catalog& catalog, const ColumnReference& column,
                          const std::string& ignored_owner, bool admits_repeated_dates) {
   const TableDefinition& table = catalog.federation.tables.at(column.table);
@@ -92,14 +103,26 @@ uint64_t BoundTableRows(const Catalog& catalog, const std::string& table) {
 uint64_t BoundCombinations(const Catalog& catalog, const std::string& table,
                            const std::set<size_t>& columns) {
   const auto rows = catalog.public_rows.find(table);
-  if (rows == catalog.public_rows.end()) return BoundTableRows(catalog, table);
-  std::set<SqlRow> combinations;
-  for (const SqlRow& row : rows->second) {
-    SqlRow combination;
-    for (const size_t column : columns) combination.push_back(row[column]);
-    combinations.insert(std::move(combination));
+  if (rows != catalog.public_rows.end()) return CountRowsByValues(rows->second, columns).size();
+  const uint64_t row_count = BoundTableRows(catalog, table);
+  return columns.size() == 1 ? CountPublicValues(catalog, {table, *columns.begin()}).value_or(row_count)
+                             : row_count;
+}
+
+uint64_t BoundMatches(const Catalog& catalog, const std::string& table, const std::set<size_t>& columns) {
+  if (const auto rows = catalog.public_rows.find(table); rows != catalog.public_rows.end()) {
+    uint64_t max_count = 1;
+    for (const auto& [values, row_count] : CountRowsByValues(rows->second, columns))
+      max_count = std::max(max_count, row_count);
+    return max_count;
   }
-  return combinations.size();
+  uint64_t bound = UINT64_MAX;
+  const uint64_t row_count = BoundTableRows(catalog, table);
+  for (const size_t column : columns) {
+    if (const std::optional<uint64_t> value_count = CountPublicValues(catalog, {table, column}))
+      bound = std::min(bound, row_count - std::min(row_count, *value_count) + 1);
+  }
+  return bound;
 }
 
 bool IsSmallKey(const Catalog& catalog, const ColumnReference& column) {

@@ -34,6 +34,9 @@ uint64_t BoundTableRows(const Catalog& catalog, const std::string& table);
 // A public bound on the combinations of the values of `columns` of `table`.
 uint64_t BoundCombinations(const Catalog& catalog, const std::string& table, const std::set<size_t>& columns);
 
+// A bound on the rows of `table` that have equal values of `columns`; UINT64_MAX unless it is public.
+uint64_t BoundMatches(const Catalog& catalog, const std::string& table, const std::set<size_t>& columns);
+
 // Whether `column` is a declared key by itself, has no small domain or range, and belongs to a table so small
 // that even kFewValuesBound values of it can have few rows each.
 bool IsSmallKey(const Catalog& catalog, const ColumnReference& column);

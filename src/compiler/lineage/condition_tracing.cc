@@ -3,6 +3,7 @@
 
 #include "compiler/lineage/equalities.h"
 #include "compiler/lineage/lineage_tracer.h"
+#include "compiler/lineage/literals.h"
 #include "plan/expression_traits.h"
 
 namespace tercet::lineage {
@@ -86,14 +87,46 @@ void LineageTracer::RecordBands(const ExpressionPtr& condition) {
   }
 }
 
+bool LineageTracer::IsSeparable(const ExpressionPtr& expression, bool requires_many_values) {
+  bool reads_amount = false;
+  bool reads_series = false;
+  for (const auto& [source, resolution] : TraceValue(expression)) {
+    if (source.use == kRowSelector) continue;
+    reads_amount |= graph_.IsProtected(source) && !graph_.IsTime(source.origin);
+    reads_series |=
+        graph_.IsReleasable(source.origin) && (!requires_many_values || graph_.HasManyValues(source.origin));
+  }
+  if (!reads_amount || !reads_series) return true;
+  const bool is_product =
+      IsCallOf(expression, {Function::kMultiply, Function::kDivide}) ||
+      (IsCallOf(expression, {Function::kSubtract}) && expression->arguments.size() == 1) ||
+      IsLosslessCast(expression) || FindCastOperand(expression) != nullptr;
+  return is_product && std::ranges::all_of(expression->arguments, [&](const ExpressionPtr& factor) {
+           return IsSeparable(factor, requires_many_values);
+         });
+}
+
+bool LineageTracer::IsFreeOfThresholds(const ExpressionPtr& call) {
+  const bool tests_sign =
+      IsCallOf(call, {Function::kGreatest, Function::kLeast}) && call->arguments.size() == 2 &&
+      (FindLiteralNumber(call->arguments[0]) == 0 || FindLiteralNumber(call->arguments[1]) == 0);
+  return (tests_sign ||
+          IsCallOf(call, {Function::kPow, Function::kExp, Function::kAbs, Function::kSqrt, Function::kLn})) &&
+         std::ranges::all_of(call->arguments, [&](const ExpressionPtr& operand) {
+           return IsSeparable(operand, /*requires_many_values=*/true);
+         });
+}
+
 void LineageTracer::RecordNonlinearCall(const ExpressionPtr& call) {
   const bool is_cast = call->kind == ExpressionKind::kCast;
   if (IsLosslessCast(call) || (is_cast && call->type.kind == TypeKind::kDouble) ||
       IsCallOf(call, {Function::kAdd, Function::kSubtract, Function::kMultiply, Function::kTry}))
     return;
-  links_.RecordNonlinearCall(
-      IsCallOf(call, {Function::kDivide}) ? TraceValue(call->arguments[1]) : TraceValues(call->arguments),
-      /*is_rounding=*/is_cast || IsCallOf(call, {Function::kRound}));
+  const bool is_division = IsCallOf(call, {Function::kDivide});
+  // A call without thresholds shares the exemption of rounding beside a join by time.
+  links_.RecordNonlinearCall(is_division ? TraceValue(call->arguments[1]) : TraceValues(call->arguments),
+                             /*is_rounding=*/is_cast || IsCallOf(call, {Function::kRound}) ||
+                                 IsFreeOfThresholds(is_division ? call->arguments[1] : call));
 }
 
 void LineageTracer::RecordCondition(const ExpressionPtr& condition) {

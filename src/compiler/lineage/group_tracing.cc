@@ -21,7 +21,6 @@ GroupingShape LineageTracer::DescribeGrouping(const PlanPtr& input, const std::v
     shape.key_count = std::max<size_t>({shape.key_count, keys.size(), 1});
   }
   // A date that repeats across all keys need not do so within one.
-  constexpr double kAssumedDayCount = 4096;
   const auto is_key = [&](const Source& source) {
     return graph_.CanNameEntity(source.origin) && graph_.HasManyValues(source.origin);
   };
@@ -53,6 +52,7 @@ GroupingShape LineageTracer::DescribeGrouping(const PlanPtr& input, const std::v
   }
   // Tiles within tiles are the digits of a row number.
   shape.is_arbitrary_split |= row_numbers.size() > 1 && shape.row_number_class_count > kFewValuesBound;
+  AddLabelClasses(input, groups, std::ranges::any_of(grouping, is_key), shape);
   return shape;
 }
 
@@ -115,16 +115,21 @@ std::map<Source, GroupSize> LineageTracer::TraceLabels(const PlanPtr& input,
   constexpr double kSmallKeyValueCount = 64;
   double key_value_count = HasEntityKey(grouping) ? kSmallKeyValueCount : 1;
   if (has_key) key_value_count = kFewValuesBound;
+  JoinLinks filtered_links = links_;
+  if (HasFewNonlinearOperands(input)) filtered_links.RemoveNonlinearCallsOfAmounts();
   for (const ExpressionPtr& group : groups) {
     std::map<Source, double> split;  // with the combinations of its labels
     for (const auto& [label, resolution] : ListLabels(input, group)) {
       const ColumnId scan_id = label.origin.scan_id;
+      const JoinLinks& links = graph_.HasManyValues(label.origin) ? filtered_links : links_;
       std::set<Source> other_grouping = grouping;
       std::erase_if(other_grouping, [&](const Source& source) { return source.origin.scan_id == scan_id; });
-      std::set<Source> separated =
-          links_.ListSeparatedSources(scan_id, /*counts_matches=*/true, HasEntityKey(other_grouping));
+      std::set<Source> separated = links.ListSeparatedSources(
+          scan_id, /*counts_matches=*/true,
+          HasEntityKey(other_grouping) && (!IsTemporal(group->type) || !graph_.HasManyValues(label.origin) ||
+                                           CountFilteredRows(input, scan_id) > kFewValuesBound));
       // Unless a key has one row of the label's scan, it can have a threshold for each of its values.
-      for (const Source& bounded : links_.ListBoundedSources(label.origin)) {
+      for (const Source& bounded : links.ListBoundedSources(label.origin)) {
         if (!AddLookupScans({bounded.origin.scan_id}).contains(scan_id)) separated.insert(bounded);
       }
       // A count per declared key tells no more than that key.
@@ -134,7 +139,10 @@ std::map<Source, GroupSize> LineageTracer::TraceLabels(const PlanPtr& input,
       for (const Source& equal : graph_.AddEqualSources({label}, /*requires_many_values=*/false)) {
         if (equal.origin.is_row_number && resolution.IsExact()) grouping.insert(equal);
       }
-      if (label.origin.has_few_rows) {
+      const bool is_filtered_series = graph_.HasManyValues(label.origin) && IsColumn(group) &&
+                                      IsNumberType(group->type) && resolution.IsWholeColumn() &&
+                                      options_.count_results(input, group) <= kFewValuesBound;
+      if (label.origin.has_few_rows || is_filtered_series) {
         for (const Source& source : separated)
           series_sizes[source][label.origin.scan_id] =
               static_cast<double>(std::min(options_.count_results(input, group), kFewValuesBound));

@@ -106,6 +106,43 @@ std::set<Source> JoinLinks::ListSeparatedSources(ColumnId scan_id, bool counts_m
   return separated;
 }
 
+Sources JoinLinks::ListMatchedSources(ColumnId scan_id, bool is_per_key) const {
+  const std::set<ColumnId> scans = ListConnectedScans(scan_id);
+  Sources matched;
+  std::set<Source> compared;
+  std::set<Source> keys;
+  for (const Link& link : links_) {
+    if (!Intersects(link.scans, scans)) continue;
+    for (const auto& [source, resolution] : link.operands) {
+      if (!source.IsDirect() || !graph_.IsHidden(source.origin)) continue;
+      if (!link.is_inequality || !compared.insert(source).second || resolution.GetClasses().HasRemainder() ||
+          (is_per_key && !graph_.IsTime(source.origin)))
+        matched[source].Merge(resolution);
+      if (!link.is_inequality && !graph_.IsProtected(source) && !graph_.IsTime(source.origin))
+        keys.insert(source);
+    }
+  }
+  if (graph_.ListScansWithUniqueKey(keys, /*requires_many_values=*/false).contains(scan_id)) return {};
+  return matched;
+}
+
+std::set<ColumnId> JoinLinks::ListNonlinearScans() const {
+  std::set<ColumnId> scans;
+  for (const NonlinearCall& call : nonlinear_calls_) {
+    for (const ColumnId scan_id : call.scans) {
+      if (!scans.contains(scan_id)) scans.merge(ListConnectedScans(scan_id));
+    }
+  }
+  return scans;
+}
+
+void JoinLinks::RemoveNonlinearCallsOfAmounts() {
+  std::erase_if(nonlinear_calls_, [&](const NonlinearCall& call) {
+    return std::ranges::none_of(call.values,
+                                [&](const Source& value) { return graph_.IsRowIdentifier(value.origin); });
+  });
+}
+
 std::set<Source> JoinLinks::ListBoundedSources(const Origin& threshold) const {
   std::set<Source> bounded;
   const auto is_threshold = [&](const Source& source) { return source.origin == threshold; };

@@ -29,6 +29,14 @@ class JoinLinks {
   // With `is_per_key`, the groups are also those of a key, so that one inequality separates times too.
   std::set<Source> ListSeparatedSources(ColumnId scan_id, bool counts_matches = true,
                                         bool is_per_key = false) const;
+  // The hidden columns that choose the rows of the releasable scan `scan_id`, by an equality, by a band or by
+  // any test of a remainder. Empty for a lookup by unprotected columns other than times. With `is_per_key`,
+  // one inequality of a column other than a time suffices.
+  Sources ListMatchedSources(ColumnId scan_id, bool is_per_key) const;
+  // The releasable scans that nonlinear calls read, and those that are connected with them.
+  std::set<ColumnId> ListNonlinearScans() const;
+  // Keeps only the nonlinear calls that read a unique key.
+  void RemoveNonlinearCallsOfAmounts();
   // The protected columns, other than times, that an inequality or a nonlinear call combines with
   // `threshold`.
   std::set<Source> ListBoundedSources(const Origin& threshold) const;

@@ -18,6 +18,26 @@ bool PicksValue(const AggregateCall& call);
 // Whether a limit leaves `plan` at most kMaxExposedRowCount rows.
 bool KeepsVeryFewRows(const PlanPtr& plan);
 
+// The values that a date with many values is assumed to have.
+inline constexpr double kAssumedDayCount = 4096;
+
+// The grouping expressions that read one releasable scan.
+struct ScanLabels {
+  std::string table;  // empty for constant rows
+  std::set<size_t> columns;
+  std::set<double> result_counts;  // of each expression, at most
+  double combination_count = 1;    // at most
+  double row_count = 1;            // of the scan, at most
+  bool has_known_rows = false;
+  bool has_unknown_count = false;  // an expression reads a private column without a small domain
+  bool has_many_values = false;    // one of `columns` has
+
+  // Of a calendar: whether the labels can together name single days.
+  bool CanIdentifyDays(bool has_key) const;
+  // Of a calendar: the combinations within kAssumedDayCount days.
+  double EstimatePeriodCount() const;
+};
+
 struct TracedGroup {
   Sources sources;
   double result_count = 1;  // at most
@@ -112,6 +132,12 @@ class LineageTracer {
                                                   const ExpressionPtr& right_operand);
   // Two inequalities between the same columns can confine one to a narrow band around the other.
   void RecordBands(const ExpressionPtr& condition);
+  // Whether `expression` is a product of factors that each lack either protected amounts or releasable
+  // columns. With `requires_many_values`, a releasable column with few values counts as a constant.
+  bool IsSeparable(const ExpressionPtr& expression, bool requires_many_values);
+  // Whether `call` is like pow(1 + rate, days), exp(-rate * days) or greatest(amount * rate, 0), in which no
+  // label sets a threshold.
+  bool IsFreeOfThresholds(const ExpressionPtr& call);
   // Does nothing if `call` is linear in each of its arguments.
   void RecordNonlinearCall(const ExpressionPtr& call);
   void RecordCondition(const ExpressionPtr& condition);
@@ -151,6 +177,24 @@ class LineageTracer {
   // An exact function of a protected column is a bucket if it has few results.
   Sources TraceGroup(const PlanPtr& input, const ExpressionPtr& group);
 
+  // label_counts.cc
+
+  // A bound on the rows of the scan `scan_id` that pass the conditions of `input` on that scan alone.
+  double CountFilteredRows(const PlanPtr& input, ColumnId scan_id) const;
+  // By scan ID.
+  std::map<ColumnId, ScanLabels> ListScanLabels(const PlanPtr& input,
+                                                const std::vector<ExpressionPtr>& groups);
+  // Whether the scan `scan_id` is linked, like a calendar, to a time whose single days the groups must hide.
+  bool SeparatesDays(ColumnId scan_id, const ScanLabels& labels, bool has_key) const;
+  // Counts the labels that a join matches with protected columns like buckets of those columns.
+  void AddLabelClasses(const PlanPtr& input, const std::vector<ExpressionPtr>& groups, bool has_key,
+                       GroupingShape& shape);
+  // The groups of the series below a union that no test links to a private table. The union can add another
+  // number of rows to each, and so move a quantile.
+  double CountUnitedSeriesValues(const IdentifiedScans& scans) const;
+  // Whether the filters in `input` leave few combinations of the releasable rows that nonlinear calls read.
+  bool HasFewNonlinearOperands(const PlanPtr& input) const;
+
   // aggregate_tracing.cc
 
   // `sources` after grouping: those of other scans than `scans` get `summary_use`, or vanish if they select.
@@ -170,6 +214,8 @@ class LineageTracer {
   // Adds to `sources` how the result `column` of `call` tells its groups apart.
   void TraceSummary(const AggregateCall& call, ColumnId column, const IdentifiedScans& scans,
                     Sources& sources);
+  // A bound on the rows of the scan `scan_id` that equalities match with one row of each of `other_scans`.
+  double CountMatchingRows(ColumnId scan_id, const std::set<ColumnId>& other_scans) const;
   // Records that the result `column` of `call` is a label of the releasable rows that it summarizes.
   void TraceSummaryLabels(const AggregateCall& call, ColumnId column, const IdentifiedScans& scans);
   // Records the quantile of `value` that `call` picks. Returns whether the query's quantiles can together be
@@ -180,6 +226,8 @@ class LineageTracer {
   Sources TraceCall(const AggregateCall& call, ColumnId column, const IdentifiedScans& scans);
   // The difference of two calls has the rows between their conditions.
   void RecordCallConditions(const AggregateCall& call);
+  // An outer aggregate can sum the results of `plan` over `groups`, as it would those of least(amount, k).
+  void RecordNonlinearResults(const PlanPtr& plan, const std::vector<ExpressionPtr>& groups);
   bool CountsRows(const AggregateCall& call);
   std::set<Source> TraceAggregate(const PlanPtr& plan, const Aggregate& aggregate);
 

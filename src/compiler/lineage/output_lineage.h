@@ -63,6 +63,11 @@ struct LineageOptions {
   // A public bound on the combinations of the values of `columns` of `table`.
   std::function<uint64_t(const std::string& table, const std::set<size_t>& columns)> count_combinations =
       [](const std::string&, const std::set<size_t>&) { return UINT64_MAX; };
+  // A public bound on the rows of `table` that have equal values of `columns`.
+  std::function<uint64_t(const std::string& table, const std::set<size_t>& columns)> count_matches =
+      [](const std::string&, const std::set<size_t>&) { return UINT64_MAX; };
+  // The number of rows of `plan` if the compiler can evaluate it, or else UINT64_MAX.
+  std::function<uint64_t(const PlanPtr& plan)> count_plan_rows = [](const PlanPtr&) { return UINT64_MAX; };
   // Whether a column would be protected, but for its repeated dates.
   ColumnPredicate is_repeated_date = [](const ColumnReference&) { return false; };
   // IsSmallKey, of a hidden table.

@@ -180,6 +180,7 @@ void LineageTracer::TraceWindow(const PlanPtr& plan, const Window& window) {
       TraceMovingCall(plan, window_call, column);
     }
   }
+  RecordNonlinearResults(plan, window.partitions);
 }
 
 }  // namespace tercet::lineage

@@ -6,6 +6,7 @@
 #include "compiler/lineage/column_cardinality.h"
 #include "compiler/lineage/count_conditions.h"
 #include "compiler/lineage/output_lineage.h"
+#include "plan/plan_rewriting.h"
 
 namespace tercet {
 namespace {
@@ -80,6 +81,18 @@ class ReleaseRules {
   std::map<ColumnReference, bool> has_many_values_;
 };
 
+// UINT64_MAX unless the compiler has all rows that `plan` reads.
+uint64_t CountPlanRows(const PlanPtr& plan, PlanAnalyzer& analyzer) {
+  for (const auto& [table, columns] : ListScannedColumns(plan)) {
+    if (!analyzer.GetCatalog().public_rows.contains(table)) return UINT64_MAX;
+  }
+  try {
+    return analyzer.GetDatabase().EvaluatePlan(plan).size();
+  } catch (const UserError&) {
+    return UINT64_MAX;  // a condition can fail on rows that the query's joins remove
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> CheckReleasePolicy(const Query& query, const std::string& recipient,
@@ -108,6 +121,11 @@ std::vector<std::string> CheckReleasePolicy(const Query& query, const std::strin
           [&](const std::string& table, const std::set<size_t>& columns) {
             return BoundCombinations(analyzer.GetCatalog(), table, columns);
           },
+      .count_matches =
+          [&](const std::string& table, const std::set<size_t>& columns) {
+            return BoundMatches(analyzer.GetCatalog(), table, columns);
+          },
+      .count_plan_rows = [&](const PlanPtr& plan) { return CountPlanRows(plan, analyzer); },
       .is_repeated_date =
           [&](const ColumnReference& column) {
             return rules.IsHiddenTime(column) &&
@@ -134,7 +152,7 @@ std::vector<std::string> CheckReleasePolicy(const Query& query, const std::strin
               ? "its groups can hold very few rows; group by fewer keys and by wider buckets, take at most "
                 "five quantiles per key, and neither "
                 "group nor filter by a function, a narrow range or a joined label of the unique key or of a "
-                "row number"
+                "row number; group a calendar by its year and month, or declare `ranges` for its labels"
               : fmt::format(
                     "aggregate over groups of several rows: by columns with at most {} values, by buckets "
                     "such as months or CASE, or by `keys` of {} that are not unique; a rank, a running total "

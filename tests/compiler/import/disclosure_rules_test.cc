@@ -176,6 +176,43 @@ TEST(DisclosureRulesTest, UnionsPivotsAndUnrelatedSubqueriesFormNoOverlap) {
     EXPECT_THAT(QueryUnderRule(sql), testing::Not(IsEmpty())) << sql;
 }
 
+TEST(DisclosureRulesTest, AcceptsOnlyDisjointBandsOfAChosenColumn) {
+  const std::string sql =
+      "SELECT low, count(*) FROM loans JOIN (SELECT counterparty_id, length(sector) AS n FROM "
+      "counterparties) USING (counterparty_id) JOIN ";
+  Catalog catalog = GetSqlDataSet("nightly").catalog;
+  TableDefinition& loans = catalog.federation.tables.at("loans");
+  const auto column = std::ranges::find(loans.columns, "counterparty_id", &ColumnDefinition::name);
+  loans.disclosure_rules = {{.column = static_cast<size_t>(column - loans.columns.begin()), .min_count = 3}};
+  PublicDatabase database(catalog);
+  for (const char* bands :
+       {"(VALUES (0, 3), (4, 99)) t(low, high) ON n BETWEEN low AND high",
+        "(VALUES (0, 4), (4, NULL)) t(low, high) ON n >= low AND (high IS NULL OR n < high)",
+        "range(0, 40, 4) t(low) ON n >= low AND n < low + 4"})
+    EXPECT_NO_THROW(ImportQuery(database, catalog, sql + bands + " GROUP BY 1")) << bands;
+  for (const char* bands : {"(VALUES (0, 9), (1, 9)) t(low, high) ON n BETWEEN low AND high",
+                            "(VALUES (0, 3), (4, 99)) t(low, high) ON n NOT BETWEEN low AND high",
+                            "range(40) t(low) ON n >= low AND n < low + 4", "range(40) t(low) ON n >= low"}) {
+    EXPECT_THAT([&] { ImportQuery(database, catalog, sql + bands + " GROUP BY 1"); },
+                testing::ThrowsMessage<UserError>(HasSubstr("overlapping groups")))
+        << bands;
+  }
+}
+
+TEST(DisclosureRulesTest, CountsPlaceholderTestsAndDisjointRangesSelectNoContributor) {
+  const std::string ranges =
+      "SELECT count(*) FROM loans WHERE bank_id <= 3 UNION ALL SELECT count(*) FROM loans WHERE bank_id ";
+  EXPECT_THAT(QueryUnderRule(ranges + "> 3"), testing::SizeIs(2));
+  ExpectRefusal(ranges + ">= 3", "two occurrences");
+  const std::string logarithms = "SELECT avg(ln(1 + abs(outstanding_amount))) FROM loans WHERE bank_id > ";
+  EXPECT_THAT(QueryUnderRule(logarithms + "0"), testing::SizeIs(1));
+  ExpectRefusal(logarithms + "5", "TRY_CAST");
+  EXPECT_THAT(
+      QueryUnderRule(
+          "SELECT avg(ln(n)) FROM (SELECT count(loan_id) AS n FROM loans GROUP BY bank_id HAVING n > 1)"),
+      testing::SizeIs(1));
+}
+
 TEST(DisclosureRulesTest, RemovesARowWhoseCallsDifferByOneContributor) {
   for (const std::string sql :
        {"SELECT sum(outstanding_amount) - sum(outstanding_amount) FILTER (bank_id <> 1) FROM loans",

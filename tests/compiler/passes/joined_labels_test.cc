@@ -1,0 +1,99 @@
+// The row-level check of queries that join a calendar or a series.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "common/error.h"
+#include "compiler/import/importer.h"
+#include "compiler/passes/release_policy.h"
+#include "tests/compiler/support/large_catalog.h"
+#include "tests/compiler/support/sql_corpus.h"
+
+namespace tercet {
+namespace {
+
+void CheckQuery(const std::string& sql) {
+  const Catalog catalog = MakeLargeCatalog();
+  static PublicDatabase database(GetSqlDataSet("nightly").catalog);
+  PlanAnalyzer analyzer(catalog, database);
+  CheckReleasePolicy(ImportQuery(database, catalog, sql), "office", analyzer);
+}
+
+void ExpectRefusal(const std::string& sql) {
+  EXPECT_THAT([&] { CheckQuery(sql); }, testing::ThrowsMessage<UserError>(testing::HasSubstr("row by row")))
+      << sql;
+}
+
+// 672 days as constant rows.
+std::string MakeCalendar() {
+  std::string rows;
+  for (int index = 0; index < 2 * 12 * 28; ++index) {
+    rows += fmt::format(", (DATE '{0}-{1}-{2}', {0}, {1}, {2})", 2024 + (index / (12 * 28)),
+                        (index / 28 % 12) + 1, (index % 28) + 1);
+  }
+  return "(VALUES" + rows.substr(1) + ") calendar(day, y, m, d)";
+}
+
+TEST(JoinedLabelsTest, RefusesLabelsThatNameSingleDays) {
+  for (const char* comparison : {"=", "<="}) {
+    const std::string sql =
+        fmt::format("SELECT sum(outstanding_amount) FROM loans JOIN {} ON origination_date {} day ",
+                    MakeCalendar(), comparison);
+    ExpectRefusal(sql + "GROUP BY counterparty_id, y, m, d");
+    EXPECT_NO_THROW(CheckQuery(sql + "GROUP BY counterparty_id, y, m"));
+  }
+}
+
+TEST(JoinedLabelsTest, ASeriesCountsLikeTheBucketsThatItMatches) {
+  for (const char* condition :
+       {"outstanding_amount::BIGINT % 250 = k", "floor(outstanding_amount / 100) = k",
+        "outstanding_amount BETWEEN k * 100 AND k * 100 + 99", "outstanding_amount <= k * 100"}) {
+    ExpectRefusal(fmt::format(
+        "SELECT max(interest_rate) FROM loans JOIN range(250) t(k) ON {} GROUP BY counterparty_id, k",
+        condition));
+    EXPECT_NO_THROW(CheckQuery(
+        fmt::format("SELECT max(interest_rate) FROM loans JOIN range(10) t(k) ON {} GROUP BY k", condition)));
+  }
+  ExpectRefusal(
+      "SELECT sum(interest_rate) FILTER (outstanding_amount::BIGINT % 250 = k) FROM loans, range(250) t(k) "
+      "GROUP BY counterparty_id, k");
+}
+
+TEST(JoinedLabelsTest, AnInnerNonlinearAggregateCountsAsAThreshold) {
+  for (const char* inner : {"SELECT k, min(v) AS x FROM r GROUP BY k, loan_id",
+                            "SELECT k, stddev_pop(v) AS x FROM r GROUP BY k, loan_id",
+                            "SELECT k, max(v) OVER (PARTITION BY k, loan_id) AS x FROM r",
+                            "SELECT DISTINCT k, v, 1 AS x FROM r"}) {
+    const auto make_sql = [&](int threshold_count) {
+      return fmt::format(
+          "WITH r AS (SELECT k, loan_id, (outstanding_amount - k) * j AS v FROM loans, range({}) t(k), "
+          "range(2) u(j)) SELECT k, sum(x) FROM ({}) GROUP BY k",
+          threshold_count, inner);
+    };
+    ExpectRefusal(make_sql(999));
+    EXPECT_NO_THROW(CheckQuery(make_sql(9))) << inner;
+  }
+}
+
+TEST(JoinedLabelsTest, ACalendarCountsWithItsFilteredRows) {
+  const std::string rows = " FROM loans JOIN " + MakeCalendar() + " ON origination_date <= day ";
+  const std::string balances =
+      "SELECT sum(greatest(outstanding_amount - (day - origination_date), 0))" + rows;
+  ExpectRefusal(balances + "WHERE d > 1 GROUP BY day");
+  EXPECT_NO_THROW(CheckQuery(balances + "WHERE d = 1 GROUP BY day"));
+  const std::string totals = "SELECT sum(outstanding_amount)" + rows;
+  ExpectRefusal(totals + "WHERE d > 1 GROUP BY counterparty_id, day");
+  EXPECT_NO_THROW(CheckQuery(totals + "WHERE d = 1 GROUP BY counterparty_id, day"));
+  EXPECT_NO_THROW(
+      CheckQuery("SELECT sum(outstanding_amount / pow(1 + interest_rate, (day - origination_date) / 365))" +
+                 rows + "GROUP BY day"));
+}
+
+TEST(JoinedLabelsTest, RefusesAQuantileThatASeriesMoves) {
+  ExpectRefusal(
+      "SELECT median(x) FROM (SELECT counterparty_id, k, outstanding_amount AS x FROM loans, range(10) t(k) "
+      "UNION ALL SELECT counterparty_id, k, 0 FROM counterparties, range(10) t(k), range(10) u(j) WHERE j < "
+      "k) GROUP BY counterparty_id, k");
+}
+
+}  // namespace
+}  // namespace tercet
