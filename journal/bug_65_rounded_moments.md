@@ -10,6 +10,7 @@
   from those of its binary64 word.
 - **Open:** Regressions of four or more rows of a larger input. Also any group of an input above 4,194,304 rows if the arguments read several tables or secret
   aggregates. A many-to-many join counts as such an input, because expanding it could exceed `max_join_expansion`.
+  Also a query whose plan would be refused with the emulation (bug 317).
 
 Wrong results of seven tie-sensitive outputs on 300 collinear groups of one to five rows, against all orders in DuckDB:
 

@@ -52,6 +52,7 @@ class BatchCompiler {
     for (const QueryText& text : texts) {
       queries_.push_back({.name = text.name});
       negative_nan_outputs_.emplace_back();
+      bound_queries_.emplace_back();
       searches_.push_back(std::make_unique<PlanSearch>(catalog_, database_, options_));
     }
     ForEachAcceptedQuery(
@@ -89,7 +90,8 @@ class BatchCompiler {
 
   Query ImportAndCheck(const std::string& sql, size_t index) {
     QueryPlan& query = queries_[index];
-    const BoundQuery bound = BindQuery(database_, catalog_.federation, sql);
+    bound_queries_[index] = BindQuery(database_, catalog_.federation, sql);
+    const BoundQuery& bound = bound_queries_[index];
     for (const std::string& table : AddDomainTables(catalog_.federation, bound.read_columns))
       CheckSnapshots(catalog_, table);
     Query imported = ImportQuery(database_, catalog_, bound);
@@ -136,6 +138,8 @@ class BatchCompiler {
       }
       // Whether a query is refused must not depend on the rest of the batch.
       if (!options_.decision_seed) search.ImprovePlan(trial.refusal ? KeyListUses() : key_list_uses);
+      if (trial.refusal && !options_.decision_seed)
+        search.TryFallbackPlans(InheritsAnswerOrder(bound_queries_[index]));
       if (trial.refusal) throw UserError(*trial.refusal);
     });
     // A query pays more for a key list that other queries have stopped using.
@@ -193,6 +197,7 @@ class BatchCompiler {
   const CompileOptions& options_;
   PublicDatabase database_;
   std::vector<QueryPlan> queries_;
+  std::vector<BoundQuery> bound_queries_;                // parallel to `queries_`
   std::vector<std::vector<bool>> negative_nan_outputs_;  // by query, then by output
   std::vector<std::unique_ptr<PlanSearch>> searches_;    // parallel to `queries_`
 };

@@ -50,6 +50,15 @@ std::vector<PlanColumn> ListUnionInputColumns(const PlanPtr& plan, const PlanPtr
   return columns;
 }
 
+// A filter or window outputs the columns that it reads. Those of a type without shares must not reach a join.
+PlanPtr RemoveUnshareableColumns(const PlanPtr& plan, const ColumnSet& required) {
+  std::vector<PlanColumn> columns = plan->columns;
+  const size_t removed_count = std::erase_if(columns, [&](const PlanColumn& column) {
+    return column.type.kind == TypeKind::kOther && !required.contains(column.id);
+  });
+  return removed_count == 0 ? plan : MakeProjection(plan, columns, {});
+}
+
 class ColumnPruner {
  public:
   PlanPtr Prune(const PlanPtr& root, const std::vector<ColumnId>& required) {
@@ -97,6 +106,8 @@ class ColumnPruner {
           plan->GetIf<Union>() == nullptr
               ? results_.at(input)
               : MakeProjection(results_.at(input), ListUnionInputColumns(plan, input, required), {}));
+      if (plan->GetIf<Join>() != nullptr)
+        inputs.back() = RemoveUnshareableColumns(inputs.back(), required_.at(input));
     }
     if (plan->GetIf<Filter>() != nullptr || plan->GetIf<Join>() != nullptr ||
         plan->GetIf<Sort>() != nullptr) {

@@ -199,7 +199,19 @@ TEST_F(OwnerStatementsTest, ACorrelatedAggregateHasARowForAnEmptyInput) {
 }
 
 TEST_F(OwnerStatementsTest, TheOrderOfASubqueryHoldsWhereItDoesInDuckDb) {
-  std::vector<std::string> queries = {"SELECT string_agg(k) FROM (FROM t ORDER BY x DESC)"};
+  std::vector<std::string> queries = {
+      "SELECT string_agg(k) FROM (FROM t ORDER BY x DESC)",
+      "SELECT b, lag(b) OVER (ORDER BY a) FROM (VALUES (1, 9), (1, 3), (0, 5), (1, 4)) v(a, b) ORDER BY b",
+      "SELECT x, rank() OVER (ORDER BY x DESC) FROM (FROM t ORDER BY x DESC) LIMIT 3",
+      "SELECT DISTINCT any_value(x) FILTER (k = 1) OVER () FROM (FROM t ORDER BY x DESC)",
+      ("SELECT k, n FROM (FROM (VALUES (1, INTERVAL 1 MONTH), (3, INTERVAL 9 DAY), (2, INTERVAL 7 DAY)) v(k, "
+       "i) ORDER BY i) LEFT JOIN (SELECT k, count(*) n FROM t GROUP BY 1) USING (k) LIMIT 2")};
+  for (const char* select :
+       {"SELECT first(x) FROM {}", "SELECT string_agg(k) FROM {}", "SELECT x FROM {} LIMIT 1"}) {
+    queries.push_back(fmt::format(
+        "SELECT k, ({}) FROM r ORDER BY k",
+        fmt::format(fmt::runtime(select), "(SELECT k, x FROM t WHERE t.k = r.k ORDER BY x DESC LIMIT 3)")));
+  }
   for (const char* ranked : {"SELECT amount a FROM t GROUP BY 1 ORDER BY amount % 5, max(x) DESC",
                              "SELECT amount a FROM t WHERE bank = 1 ORDER BY x DESC LIMIT 7",
                              "SELECT unnest([amount, -amount - 1]) a FROM (SELECT amount, -x y FROM t WHERE "
@@ -219,7 +231,10 @@ TEST_F(OwnerStatementsTest, TheOrderOfASubqueryHoldsWhereItDoesInDuckDb) {
   }
   for (const char* listing :
        {"(SELECT unnest([90, 30, 0, 60]))", "(SELECT 90 UNION ALL SELECT 0 UNION ALL SELECT 30)",
-        "generate_series(300, 0, -30)", "(VALUES (90), (1 + 2), (30))"}) {
+        "generate_series(300, 0, -30)", "(VALUES (90), (1 + 2), (30))",
+        "(VALUES (90), (40) UNION ALL SELECT 7 UNION ALL SELECT unnest([50, 0]))",
+        "(SELECT b FROM (VALUES (9), (2), (5)) w(c), LATERAL (SELECT c * 10 b))",
+        "(SELECT unnest([3, 1, 2]) FROM (SELECT DISTINCT 1 FROM r))"}) {
     for (const char* select :
          {"FROM {} v(a) LIMIT 2", "SELECT a, lag(a) OVER () FROM {} v(a)",
           "SELECT string_agg(a) FROM {} v(a)", "SELECT a, (SELECT count(*) FROM t) FROM {} v(a)"})

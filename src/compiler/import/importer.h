@@ -26,6 +26,9 @@ struct BoundQuery {
 // tells whether it is supported.
 BoundQuery BindQuery(PublicDatabase& database, const Federation& federation, const std::string& sql);
 
+// True if the answer can get an order only from a subquery below a filter, a window or a join.
+bool InheritsAnswerOrder(const BoundQuery& bound);
+
 // The plan has no subqueries, CTEs, grouping sets, right joins or constant subexpressions, and its columns
 // are not pruned. `database` must have been created from `catalog`. Throws UserError, naming the cause
 // and the fix, unless `sql` is one supported SELECT statement (docs/sql.md).

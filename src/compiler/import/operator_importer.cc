@@ -7,6 +7,7 @@
 #include "compiler/import/aggregate_importer.h"
 #include "compiler/import/call_importer.h"
 #include "compiler/import/disclosure_rules.h"
+#include "compiler/import/function_allow_list.h"
 #include "compiler/import/grouping_sets.h"
 #include "compiler/import/ordering.h"
 #include "compiler/import/recursive_cte.h"
@@ -93,6 +94,22 @@ void InheritOrder(Window& window, const std::vector<SortKey>& order) {
   if (frame.is_range && reads_frame) frame = {.is_range = false, .end = std::nullopt};
 }
 
+bool SelectsValueByOrder(const Json& call) {
+  const Function function = ResolveAggregateFunction(GetString(call, "name"));
+  return function == Function::kAnyValue || function == Function::kFirst || function == Function::kLast;
+}
+
+// Makes the one call of `window`, any_value() OVER (), return the first value of `input` that is not NULL.
+void SelectFirstValue(PlanAnalyzer& analyzer, Window& window, const Relation& input) {
+  auto& [call, frame] = window.calls.front();
+  const ExpressionPtr value = call.arguments.front();
+  if (frame.excludes_current_row || GetOrderWithinGroups(analyzer, input, window.partitions, value).empty())
+    return;
+  const ExpressionPtr selected =
+      call.filter ? MakeCase({call.filter, value, MakeConstant({}, value->type)}) : value;
+  call = {Function::kFirstValue, {selected}, false, MakePredicate(Function::kIsNotNull, {selected})};
+}
+
 }  // namespace
 
 PlanPtr OperatorImporter::ImportPlan(const Json& json) {
@@ -138,6 +155,7 @@ Relation OperatorImporter::ImportUnorderedChild(const Json& json, size_t index,
                                                 const Requirements& required) {
   Relation child = ImportOperator(json.at("children").at(index), required);
   child.plan = RemoveOrder(child.plan);
+  RankUnshareableOrder(builder_, child);
   return child;
 }
 
@@ -265,8 +283,12 @@ Relation OperatorImporter::ImportAggregate(const Json& json) {
       json.at("expressions"), [](const Json& call) { return IsSubqueryCheck(call, "count_star"); });
   std::vector<ImportedAggregate> aggregates;
   for (const Json& call : json.at("expressions")) {
-    aggregates.push_back(
-        ImportAggregateCall(call, importer, is_ordered ? input.order : std::vector<SortKey>()));
+    std::vector<SortKey> order = is_ordered ? input.order : std::vector<SortKey>();
+    if (!order.empty() && json.at("grouping_sets").size() <= 1 && SelectsValueByOrder(call)) {
+      order = GetOrderWithinGroups(builder_.GetAnalyzer(), input, grouping.groups,
+                                   importer.ImportExpression(call.at("children").at(0)));
+    }
+    aggregates.push_back(ImportAggregateCall(call, importer, order));
     std::ranges::copy(aggregates.back().calls, std::back_inserter(grouping.calls));
     if (!IsDistinctRowCount(call)) continue;
     if (json.at("grouping_sets").size() > 1) {
@@ -316,12 +338,20 @@ Relation OperatorImporter::ImportWindow(const Json& json) {
     std::vector<size_t> output_indexes;
   };
   std::vector<WindowGroup> groups;
-  const std::vector<SortKey> input_order = result.order;
+  const Relation input = result;
+  // DuckDB partitions each window of a correlated subquery by the columns of the domain.
+  const size_t domain_width =
+      !domains_.empty() && HasPlaceholder(input.plan) ? domains_.back().values.size() : 0;
+  std::vector<Window> sorting_windows;
   for (const Json& call : json.at("expressions")) {
     Window window = ImportWindowCall(call, importer);
     const std::optional<RangeBounds> bounds = ImportRangeBounds(call, importer);
-    if (!window.partitions.empty() || !window.order.empty()) result.order.clear();
-    if (!HasGroupsOffset(call)) InheritOrder(window, input_order);
+    if (window.partitions.size() > domain_width || !window.order.empty()) {
+      sorting_windows.push_back(window);
+    } else if (call.value("name", "") == "any_value" && !HasGroupsOffset(call)) {
+      SelectFirstValue(builder_.GetAnalyzer(), window, input);
+    }
+    if (!HasGroupsOffset(call)) InheritOrder(window, input.order);
     const WindowFrame& frame = window.calls.front().frame;
     const bool counts_groups = frame.is_range && HasGroupsOffset(call);
     auto group = std::ranges::find_if(groups, [&](const WindowGroup& other) {
@@ -339,6 +369,20 @@ Relation OperatorImporter::ImportWindow(const Json& json) {
     result.columns.emplace_back();
   }
   result.plan = RemoveOrder(result.plan);
+  if (!sorting_windows.empty()) {
+    if (result.is_listing_order) result.plan = MoveOrderKeysFirst(builder_, result);
+    // The rows leave a window in its order. A correlated ORDER BY with a LIMIT is such a row_number().
+    const Window& first = sorting_windows.front();
+    const bool has_ordered_rows =
+        (!input.order.empty() && !input.is_listing_order) ||
+        (domain_width > 0 && first.calls.front().call.function == Function::kRowNumber);
+    const bool has_one_order = first.partitions.size() <= domain_width &&
+                               std::ranges::all_of(sorting_windows, [&](const Window& other) {
+                                 return HaveEqualWindows(first, other);
+                               });
+    result.order = has_ordered_rows && has_one_order ? first.order : std::vector<SortKey>();
+    result.is_listing_order = false;
+  }
   for (const WindowGroup& group : groups) {
     const Relation outputs =
         group.counts_groups ? BuildGroupsWindow(builder_, result.plan, group.window, group.types)
@@ -374,25 +418,19 @@ Relation OperatorImporter::ImportSetOperation(const Json& json) {
   children.reserve(json.at("children").size());
   for (size_t index = 0; index < json.at("children").size(); ++index)
     children.push_back(ImportUnorderedChild(json, index));
-  const auto is_constant_row = [](const PlanPtr& plan) {
-    return HasAtMostOneRow(plan) && ListScannedColumns(plan).empty();
-  };
   const bool keeps_duplicates = HasValue(json, "setop_all");
-  const bool is_listing = json.at("type") == "LOGICAL_UNION" && keeps_duplicates &&
-                          std::ranges::all_of(children, is_constant_row, &Relation::plan);
+  const bool is_listing =
+      json.at("type") == "LOGICAL_UNION" && keeps_duplicates && std::ranges::all_of(children, IsListing);
   std::vector<PlanPtr> inputs;
   inputs.reserve(children.size());
-  for (Relation& child : children) {
-    if (is_listing) child.columns.push_back(MakeConstant(BigInt(inputs.size()), kBigintType));
-    inputs.push_back(ProjectColumns(child));
-  }
+  for (const Relation& child : children) inputs.push_back(ProjectColumns(child));
   for (const PlanPtr& input : inputs) {
     if (!std::ranges::equal(input->columns, inputs.front()->columns, {}, &PlanColumn::type,
                             &PlanColumn::type))
       RefuseConstruct("a set operation on the result of list() and another kind of list",
                       "cast both to VARCHAR");
   }
-  if (is_listing) return MakeListing(builder_.AddUnion(std::move(inputs)));
+  if (is_listing) return ConcatenateListings(builder_, children);
   if (json.at("type") == "LOGICAL_UNION") {
     const PlanPtr all_rows = builder_.AddUnion(std::move(inputs));
     return MakeRelation(keeps_duplicates ? all_rows : RemoveDuplicates(builder_, all_rows));

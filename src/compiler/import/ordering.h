@@ -17,6 +17,19 @@ PlanPtr RestoreOrder(const Relation& relation);
 Relation ProjectKeepingOrder(PlanBuilder& builder, const Relation& input, std::vector<ExpressionPtr> outputs);
 // The relation of all but the last column of `plan`, which numbers the rows in the order of their listing.
 Relation MakeListing(PlanPtr plan);
+// Whether the query alone lists the rows of `relation`, in a known order.
+bool IsListing(const Relation& relation);
+// The UNION ALL of `listings`, whose rows keep their order.
+Relation ConcatenateListings(PlanBuilder& builder, const std::vector<Relation>& listings);
+// `listing.plan` with the keys of its order as the first columns, which break the ties of a window first.
+PlanPtr MoveOrderKeysFirst(PlanBuilder& builder, const Relation& listing);
+// If `relation` is public and a key of its order has a type that cannot be shared, orders it by a rank
+// instead.
+void RankUnshareableOrder(PlanBuilder& builder, Relation& relation);
+// The order of `input`, or none if it cannot affect a call on `value` within each of `groups`.
+std::vector<SortKey> GetOrderWithinGroups(PlanAnalyzer& analyzer, const Relation& input,
+                                          const std::vector<ExpressionPtr>& groups,
+                                          const ExpressionPtr& value);
 // Removes the Sort that orders `plan`, unless it has a LIMIT or OFFSET.
 PlanPtr RemoveOrder(const PlanPtr& plan);
 // Merges LIMIT and OFFSET into the Sort that orders `plan`, or adds a Sort without keys.

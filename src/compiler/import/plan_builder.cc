@@ -28,6 +28,11 @@ bool HasAtMostOneRow(const PlanPtr& plan) {
     return true;
   if (plan->GetIf<Project>() != nullptr || plan->GetIf<Filter>() != nullptr)
     return HasAtMostOneRow(plan->inputs[0]);
+  // A DISTINCT of constants.
+  if (const auto* project = plan->GetIf<Aggregate>() != nullptr ? plan->inputs[0]->GetIf<Project>() : nullptr;
+      project != nullptr && std::ranges::count(project->expressions, ExpressionKind::kConstant,
+                                               &Expression::kind) == std::ssize(project->expressions))
+    return true;
   return HasExactlyOneRow(plan);
 }
 

@@ -142,6 +142,12 @@ std::string SerializeSyntaxTree(PublicDatabase& database, const std::string& sql
 }
 
 Json ParseSerializerOutput(const std::string& output, const std::string& sql) {
+  // DuckDB serializes nothing if its error message quotes a single byte of a multibyte character.
+  if (output.empty()) {
+    throw UserError(
+        "DuckDB rejects the query with a message that is not valid UTF-8; look for a non-ASCII character "
+        "after % in a format string, as in strftime or strptime");
+  }
   Json document = Json::parse(output, nullptr, /*allow_exceptions=*/false);
   if (document.is_discarded())
     RefuseConstruct("a number outside the range of DOUBLE", "write 'infinity'::DOUBLE");

@@ -27,6 +27,7 @@ class CallRewriter {
 
   const PlanPtr& GetNode() const { return plan_; }
   PlanAnalyzer& GetAnalyzer() const { return context_.analyzer; }
+  const Decisions& GetDecisions() const { return context_.decisions; }
   bool IsWindow() const { return plan_->GetIf<Window>() != nullptr; }
   // Of the call that is being rewritten.
   bool IsRoundingSensitive() const { return sensitive_columns_.contains(output_); }

@@ -33,6 +33,7 @@ bool HasExactOperands(const AggregateCall& call) {
 // True if MomentRounding applies. Unless an owner has the operands, it costs kilobytes for each input row.
 bool FollowsRoundings(const AggregateCall& call, const CallRewriter& rewriter) {
   constexpr uint64_t kMaxSecretRowCount = 1 << 22;
+  if (rewriter.GetDecisions().GetAlternatives().contains(kOmitMomentRounding)) return false;
   return rewriter.IsRoundingSensitive() && call.function != Function::kRegrCount &&
          (rewriter.IsLocal(MakeFunction(call.function, call.arguments, kDoubleType)) ||
           rewriter.HasSmallInput(kMaxSecretRowCount));

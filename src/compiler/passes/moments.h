@@ -9,6 +9,9 @@
 
 namespace tercet {
 
+// Alternative 1 omits moment_rounding.h. That can change a last bit, so the decision never enters a history.
+inline const DecisionId kOmitMomentRounding{DecisionKind::kRewrite, "omit_moment_rounding"};
+
 bool IsMoment(const AggregateCall& call);
 
 // The rows that count toward `call`: its FILTER, and for two arguments that neither is NULL. May be null.

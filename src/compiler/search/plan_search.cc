@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "compiler/import/ordering.h"
+#include "compiler/passes/moments.h"
 #include "plan/analysis/dependency_graph.h"
 #include "plan/canonical_plan.h"
 
@@ -65,6 +67,10 @@ std::map<std::string, uint64_t> CountKeysByList(PlanAnalyzer& analyzer, const Pl
   return key_counts;
 }
 
+bool HasMoment(const PlanPtr& node) {
+  return std::ranges::any_of(ListCalls(node), [](const auto& call) { return IsMoment(call.first); });
+}
+
 }  // namespace
 
 void PlanSearch::RunFirstTrial(Query imported) {
@@ -80,6 +86,31 @@ void PlanSearch::ImprovePlan(const KeyListUses& key_list_uses) {
     tried_changes_.insert(*change);
     work += TryChange(*change, key_list_uses);
   }
+}
+
+void PlanSearch::TryFallbackPlans(bool is_order_optional) {
+  std::vector<Query> queries = {imported_};
+  if (best_.refusal && is_order_optional && IsOrdered(imported_.root)) {
+    queries.emplace_back(imported_).root = importer::RemoveOrder(imported_.root);
+    RestartSearch(queries.back(), {});
+  }
+  for (const Query& query : queries) {
+    if (best_.refusal && std::ranges::any_of(ListNodes(query.root), HasMoment))
+      RestartSearch(query, {{kOmitMomentRounding, 1}});
+  }
+}
+
+void PlanSearch::RestartSearch(Query query, Alternatives alternatives) {
+  std::swap(imported_, query);
+  pass_cache_.clear();
+  tried_changes_.clear();
+  failure_counts_.clear();
+  Trial refused = std::exchange(
+      best_, RunTrial(analyzer_, imported_, options_, std::move(alternatives), nullptr, pass_cache_));
+  ImprovePlan({});
+  if (!best_.refusal) return;
+  best_ = std::move(refused);
+  imported_ = std::move(query);
 }
 
 void PlanSearch::RetryKeyDecisions(const KeyListUses& key_list_uses) {

@@ -1,0 +1,34 @@
+"""The ORDER BY of a public subquery must not cause a refusal because of its key's type."""
+
+from support import ALLOW_ROWS, Federation, Rows, check_rows
+
+
+def check_answer(federation: Federation, sql: str, expected_rows: Rows) -> None:
+    """Customer 1 has loans of 10 and 50 at b, and of 30 and 100 at c."""
+    federation.start_nodes(
+        "CREATE TABLE loans (k INTEGER NOT NULL, amount INTEGER NOT NULL);",
+        '[tables.loans]\nowners = ["b", "c"]\n' + ALLOW_ROWS,
+    )
+    federation.load_table("b", "loans", "SELECT 1 AS k, unnest([10, 50]) AS amount")
+    federation.load_table("c", "loans", "SELECT 1 AS k, unnest([30, 100]) AS amount")
+    check_rows(federation.run_approved_sql(sql, ["b", "c"]), expected_rows)
+
+
+def case_tenors_ordered_by_interval(federation: Federation) -> None:
+    """A list that is ordered by an INTERVAL can be joined with secret totals."""
+    sql = (
+        "WITH tenors AS (FROM (VALUES (2, INTERVAL 1 MONTH), (1, INTERVAL 7 "
+        "DAY)) v(k, tenor) ORDER BY tenor) "
+        "SELECT k, total FROM tenors LEFT JOIN (SELECT k, sum(amount) AS total "
+        "FROM loans GROUP BY 1) USING (k)"
+    )
+    check_answer(federation, sql, [["1", "190"], ["2", ""]])
+
+
+def case_secret_keys_without_effect_on_rows(federation: Federation) -> None:
+    """A key that shares cannot sort causes no refusal if only the order of the answer depends on it."""
+    sql = (
+        "FROM (SELECT k, sum(amount) AS total FROM loans GROUP BY 1 "
+        "ORDER BY cbrt(total), to_days(max(amount))) WHERE total > 0"
+    )
+    check_answer(federation, sql, [["1", "190"]])
