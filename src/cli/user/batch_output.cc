@@ -31,7 +31,7 @@ size_t CountQueries(const BatchStatus& status, QueryState state) {
 std::string SummarizeStates(const BatchStatus& status) {
   std::vector<std::string> counts;
   for (const QueryState state : {QueryState::kRunning, QueryState::kReleased, QueryState::kRefused,
-                                 QueryState::kFailed, QueryState::kCancelled, QueryState::kPurged}) {
+                                 QueryState::kFailed, QueryState::kCancelled}) {
     if (const size_t count = CountQueries(status, state))
       counts.push_back(fmt::format("{} {}", count, FormatQueryState(state)));
   }

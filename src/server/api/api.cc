@@ -21,8 +21,6 @@ std::string FormatQueryState(QueryState state) {
       return "failed";
     case QueryState::kCancelled:
       return "cancelled";
-    case QueryState::kPurged:
-      return "purged";
   }
   FailCheck("unknown QueryState");
 }

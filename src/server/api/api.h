@@ -124,14 +124,14 @@ struct BatchRequest {
   std::set<std::string> absent_owners;
 };
 
-enum class QueryState { kRunning, kReleased, kRefused, kFailed, kCancelled, kPurged };
-// "running", "released", "refused", "failed", "cancelled" or "purged".
+enum class QueryState { kRunning, kReleased, kRefused, kFailed, kCancelled };
+// "running", "released", "refused", "failed" or "cancelled".
 std::string FormatQueryState(QueryState state);
 
 struct QueryStatus {
   std::string name;
   // At the recipient, kReleased means that the answer is stored there, and a secret error class gives
-  // kFailed. kPurged is either of them, if the recipient no longer knows which. Every other organization sees
+  // kFailed. Every other organization sees
   // the log's outcome.
   QueryState state = QueryState::kRunning;
   std::optional<std::string> error;

@@ -30,8 +30,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(QueryState, {{QueryState::kRunning, FormatQueryStat
                                           {QueryState::kReleased, FormatQueryState(QueryState::kReleased)},
                                           {QueryState::kRefused, FormatQueryState(QueryState::kRefused)},
                                           {QueryState::kFailed, FormatQueryState(QueryState::kFailed)},
-                                          {QueryState::kCancelled, FormatQueryState(QueryState::kCancelled)},
-                                          {QueryState::kPurged, FormatQueryState(QueryState::kPurged)}})
+                                          {QueryState::kCancelled, FormatQueryState(QueryState::kCancelled)}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QueryStatus, name, state, error, shared_rows, rounds, arguments,
                                    absent_owners)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BatchStatus, batch_id, recipient, log_index, versions, queries, rounds,

@@ -1,5 +1,6 @@
 #include "server/api/node_report.h"
 
+#include "server/api/failure_copies.h"
 #include "server/api/link_probe.h"
 #include "server/api/worker_protocol.h"
 
@@ -24,6 +25,7 @@ void ServeNodeDescription(Transport& transport, const Federation& federation,
                                IsRenewalDue(certificate) ? GetCertificateExpiry(certificate) : 0};
       });
   ServeLinkProbes(transport);
+  if (transport.GetIdentity().GetPeer().role == Role::kWorker) ServeFailureCopies(transport, state_directory);
   ServeMethod(transport, kGetLedgerState, [&transport](const std::string& known_line) {
     return transport.GetEgressLedger().GetState(known_line);
   });

@@ -19,7 +19,8 @@ extern const Method<std::string, LedgerState> kGetLedgerState;
 // Likewise EgressLedger::GetBatchSeeds.
 extern const Method<std::optional<std::string>, BatchSeeds> kGetBatchSeeds;
 
-// Registers the handlers of kDescribeNode, kGetLedgerState, kGetBatchSeeds and ServeLinkProbes.
+// Registers the handlers of kDescribeNode, kGetLedgerState, kGetBatchSeeds and ServeLinkProbes, and at a
+// worker that of ServeFailureCopies.
 void ServeNodeDescription(Transport& transport, const Federation& federation,
                           const std::filesystem::path& state_directory);
 // The rows of the node's ledger: all, or those of one batch.

@@ -9,6 +9,7 @@
 #include "common/threads.h"
 #include "log/reruns.h"
 #include "mpc/shares.h"
+#include "server/api/failure_copies.h"
 #include "server/api/request_validation.h"
 #include "server/coordinator/admission.h"
 #include "server/coordinator/release_protocol.h"
@@ -106,7 +107,7 @@ void Answers::StoreOutcome(const LoggedBatch& batch, size_t query) {
       const std::optional<PackedAnswer> answer = LoadAnswer(batch, query, is_unreadable);
       if (!answer) return;
       error = answer->error;
-      StoreFailure(MakeKey(batch, query), error.value_or(""));
+      if (error) StoreFailure(MakeKey(batch, query), *error);
     } catch (const UserError& loss) {
       error = loss.what();
     }
@@ -131,6 +132,21 @@ void Answers::StoreFailure(const std::string& key, const std::string& error) {
     spdlog::warn("event=failure_not_stored key={} cause={:?}", key,
                  cause.what());  // the next start repeats it
   }
+}
+
+void Answers::ExchangeFailures() {
+  if (!context_.log.ReadState(
+          [&](const LogState& state) { return state.GetRecipients().contains(context_.organization); }))
+    return;
+  const QueryFailures failures = MergeFailures(failures_, {});
+  const std::vector<WorkerAddress> workers = context_.ListLiveWorkers();
+  RunInParallel(workers.size(), [&](size_t index) {
+    try {
+      MergeFailures(failures_, context_.CallWorker(workers[index], kExchangeFailures, failures, kLogTimeout));
+    } catch (const std::runtime_error& error) {
+      spdlog::debug("event=failures_not_exchanged cause={:?}", error.what());  // the next call retries
+    }
+  });
 }
 
 // A rerun may wait for other batches, which only a coordinator that is ready can cancel, so this throws
@@ -217,12 +233,6 @@ std::optional<PackedAnswer> Answers::OpenOutput(const LoggedBatch& batch, size_t
 void Answers::FillStatus(const LoggedBatch& batch, size_t query, QueryStatus& status) const {
   if (batch.is_purged) {
     status.error = failures_.ReadRestorableValue(MakeKey(batch, query));
-    if (!status.error) {
-      status.state = QueryState::kPurged;
-      status.error = "this coordinator no longer knows whether the purged output held rows or an error";
-      return;
-    }
-    if (status.error->empty()) status.error.reset();
   } else if (const std::scoped_lock lock(mutex_); IsOpened(batch, query)) {
     status.error = errors_.at({batch.log_index, query});
   } else {

@@ -33,6 +33,8 @@ class Answers {
   // Returns once every committed output for this organization is opened and stored. One thread calls it.
   // After a partition overflow it logs a rerun, or tries to again in the next call.
   void OpenCommittedOutputs();
+  // Copies the stored failures to the live workers, and restores those that only they have.
+  void ExchangeFailures();
   void RemovePurgedAnswers() { store_.RemovePurgedValues(); }
 
   // Sets the state and error of a query whose output is committed in `batch`, its last attempt: kRunning
@@ -61,7 +63,7 @@ class Answers {
   const CoordinatorContext& context_;
   BatchWorklist unopened_batches_;  // for OpenCommittedOutputs only
   PurgeableStore store_;
-  ChecksummedStore failures_;  // Answer::error or an empty value; a purge must not turn one into the other
+  ChecksummedStore failures_;  // Answer::error, which a purge must not turn into a release
   mutable std::mutex mutex_;
   mutable std::condition_variable_any answer_stored_;
   // Answer::error of each opened output, by the batch's log index and the query.

@@ -37,6 +37,7 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr milliseconds kLoopInterval{500};
+constexpr std::chrono::seconds kFailureExchangeInterval{5};
 // A coordinator knows its workers only from their heartbeats. It waits for this many after its start, so that
 // it neither stores a snapshot on too few workers nor overlooks one's files.
 constexpr int kStartupHeartbeatCount = 4;
@@ -200,6 +201,8 @@ class Coordinator : public Node {
                    [this](const CancelRequest& request) { return status_service_.CancelQueries(request); });
     ServeWhenReady(kPurge, [this](std::vector<std::string> batch_ids) {
       for (std::string& batch_id : batch_ids) batch_id = context_.ResolveBatchId(batch_id);
+      std::this_thread::sleep_until(worker_discovery_end_);
+      answers_.ExchangeFailures();
       log_.CommitRecord(PurgeRecord{std::move(batch_ids)}, kLogTimeout);
     });
     ServeWhenReady(kFetch, [this](const FetchRequest& request) { return answers_.FetchAnswer(request); });
@@ -320,6 +323,15 @@ class Coordinator : public Node {
                      [this] { ledger_marks_.UpdateWitnesses(); });
     loops_.StartLoop("the update of the policy", true, kLoopInterval,
                      [this] { policy_service_.FollowAdoptions(); });
+    loops_.StartLoop("the outcomes of purged queries", true, kLoopInterval, [this] {
+      if (std::chrono::steady_clock::now() < next_failure_exchange_time_ ||
+          log_.ReadState([](const LogState& state) { return state.GetPurgedKeys().empty(); }))
+        return;
+      std::this_thread::sleep_until(worker_discovery_end_);
+      // Before the call, so that a disk error does not keep the coordinator from serving.
+      next_failure_exchange_time_ = std::chrono::steady_clock::now() + kFailureExchangeInterval;
+      answers_.ExchangeFailures();
+    });
     loops_.StartLoop("the removal of purged outputs", false, kLoopInterval, [this] {
       answers_.RemovePurgedAnswers();
       output_shares_.RemovePurgedOutputs();
@@ -368,6 +380,7 @@ class Coordinator : public Node {
   BatchExecutor executor_;
   BatchStatusService status_service_;
   bool has_updated_batches_ = false;
+  std::chrono::steady_clock::time_point next_failure_exchange_time_;
   ServiceLoops loops_{log_, stop_source_.get_token()};
   std::optional<CoordinatorMonitor> monitor_;
   std::optional<postgres::Server> postgres_server_;

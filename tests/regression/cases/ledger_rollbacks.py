@@ -147,14 +147,26 @@ def case_corrupt_labels_and_answer(federation: Federation) -> None:
     check_condition(path.read_bytes() == content, "a repaired answer", "a corrupt one")
 
 
-def case_purged_failure_after_lost_disk(federation: Federation) -> None:
-    """A failed and purged query does not show as released after its recipient has lost its disk."""
+def check_purged_failure(federation: Federation, wiped_target: str) -> None:
     start_with_approved_sum(federation, "d")
     query_file = federation.write_query("SELECT sum(amount::TINYINT) FROM t")
     federation.approve_query(query_file, ["d"])
     result = federation.run_query(query_file, "--batch-id", "night")
     check_condition(is_refusal(result, "has no answer"), "a failure", result)
     check_success(federation.run_command("purge", "night"), "`purge`")
-    federation.control_nodes("wipe", "a/coordinator")
-    state = federation.get_status("night")["queries"][0]["state"]
-    check_condition(state == "purged", "purged", state)
+    federation.control_nodes("kill", wiped_target)
+    federation.control_nodes("wipe", wiped_target)
+    federation.control_nodes("restart", wiped_target)
+    federation.wait_until_healthy("a")
+    has_failed = wait_until(lambda: federation.get_status("night")["queries"][0]["state"] == "failed", 30)
+    check_condition(has_failed, "the state failed", federation.get_status("night")["queries"])
+
+
+def case_purged_failure_after_lost_disk(federation: Federation) -> None:
+    """A failed and purged query stays failed after its recipient's coordinator has lost its disk."""
+    check_purged_failure(federation, "a/coordinator")
+
+
+def case_purged_failure_after_loss_of_all_disks(federation: Federation) -> None:
+    """A failed and purged query stays failed after all nodes of its recipient have lost their disks."""
+    check_purged_failure(federation, "a")

@@ -2,7 +2,7 @@
 import { createElement, createNote, formatBytes, formatDuration } from "./dom.js";
 
 // The first state that any query has stands for its batch.
-const STATE_PRIORITY = ["running", "failed", "refused", "cancelled", "purged", "released"];
+const STATE_PRIORITY = ["running", "failed", "refused", "cancelled", "released"];
 const EGRESS_CLASSES = {
   annotated_column: { name: "Annotated column", kind: "hybrid" },
   shares: { name: "Secret shares", kind: "secret" },
