@@ -4,7 +4,7 @@
 
 **Cause.** The checks covered only top-level dates, timestamps and DECIMALs.
 
-**Fix.** They cover times and nested elements. An INT96 inside a STRUCT or MAP is still cut to microseconds.
+**Fix.** They cover times and nested elements. An INT96 inside a STRUCT or MAP is bug 326.
 
 **Tests.** `unchecked_parquet_leaves`.
 

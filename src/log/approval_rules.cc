@@ -44,12 +44,13 @@ bool IsConsentUsed(const LogState& state, const Approval& approval, ApprovedQuer
 class ApprovalCheck {
  public:
   ApprovalCheck(const LogState& state, const BatchRecord& batch, const BatchQuery& query,
-                const Approval& approval, int format)
+                const Approval& approval, std::optional<int> entry_format)
       : state_(state),
         batch_(batch),
         query_(query),
         approval_(approval),
-        format_(format),
+        format_(entry_format.value_or(kRecordFormat)),
+        is_logged_(entry_format.has_value()),
         inputs_(SelectInputs(batch, query)) {}
 
   Objection CheckRun(int64_t unix_time) const {
@@ -116,11 +117,18 @@ class ApprovalCheck {
     return std::nullopt;
   }
 
+  // After a drop of format 2, the latest snapshot can have pruned successors.
+  bool IsLatest(uint64_t version) const {
+    const LoggedSnapshot& snapshot = state_.GetSnapshots().at(version);
+    return FindVersion(state_.GetLatestVersions(batch_.policy_hash), snapshot.record->table,
+                       snapshot.owner) == version;
+  }
+
   // A delivery for a later business date leaves an earlier date open to the approvals that preceded it.
   bool IsSuperseded(uint64_t version) const {
     return std::ranges::any_of(state_.ListSuccessors(version, format_), [&](uint64_t successor) {
       const LoggedSnapshot& snapshot = state_.GetSnapshots().at(successor);
-      if (batch_.business_date.empty()) return !snapshot.is_dropped;
+      if (batch_.business_date.empty()) return !snapshot.is_dropped || (!is_logged_ && !IsLatest(version));
       const std::string& date = state_.GetSnapshots().at(version).record->business_date;
       // A snapshot without a date is no delivery for any date.
       if (format_ >= 3 && !date.empty() && snapshot.record->business_date.empty()) return false;
@@ -191,6 +199,7 @@ class ApprovalCheck {
   const BatchQuery& query_;
   const Approval& approval_;
   const int format_;
+  const bool is_logged_;
   const SnapshotVersions inputs_;
 };
 
@@ -254,7 +263,9 @@ SnapshotVersions SelectRunInputs(const QueryRun& run, const BatchQuery& query,
 }
 
 std::map<std::string, std::string> ListObjections(const LogState& state, const BatchRecord& batch,
-                                                  const BatchQuery& query, int64_t unix_time, int format) {
+                                                  const BatchQuery& query, int64_t unix_time,
+                                                  std::optional<int> entry_format) {
+  const int format = entry_format.value_or(kRecordFormat);
   const std::string sql_hash = ComputeApprovalHash(query);
   std::map<std::string, std::string> objections;
   for (const std::string& owner : state.ListOwners(batch, query)) {
@@ -264,7 +275,7 @@ std::map<std::string, std::string> ListObjections(const LogState& state, const B
       objections[owner] = fmt::format(
           "for this text, recipient ({}) and policy; each must run `tercet approve`", batch.recipient);
     } else if (Objection objection =
-                   ApprovalCheck(state, batch, query, *approval, format).CheckRun(unix_time)) {
+                   ApprovalCheck(state, batch, query, *approval, entry_format).CheckRun(unix_time)) {
       objections[owner] = *objection;
     } else {
       AddAbsenceObjections(state, batch, query, *approval, format, objections);

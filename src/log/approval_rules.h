@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "log/log_state.h"
@@ -20,9 +21,11 @@ SnapshotVersions SelectRunInputs(const QueryRun& run, const BatchQuery& query,
                                  const std::string& organization);
 
 // For each owner of a table that `query` reads whose approval does not cover it in `batch` at `unix_time`:
-// why, and how the owner can consent. The versions of `batch` must exist. Applies the rules of `format`.
+// why, and how the owner can consent. The versions of `batch` must exist. Applies the rules of
+// `entry_format`. Without it, the batch is not yet logged, and a pruned snapshot supersedes earlier ones too;
+// applying that rule to entries would reject batches that the log has accepted.
 std::map<std::string, std::string> ListObjections(const LogState& state, const BatchRecord& batch,
                                                   const BatchQuery& query, int64_t unix_time,
-                                                  int format = kRecordFormat);
+                                                  std::optional<int> entry_format = std::nullopt);
 
 }  // namespace tercet

@@ -55,8 +55,13 @@ void CsvRecordChecker::CheckRecord(const CsvRecord& record) {
                                 file_.csv_format.has_no_header ? ", or omit --no-header" : ""));
   }
   if (!uses_quotes_ && std::ranges::any_of(record.fields, &CsvField::is_quoted)) {
-    uses_quotes_ = !MayBeSeveralRows(record);
-    if (quoted_record_count_++ == 0) ambiguous_quote_line_ = record.line_number;
+    ++quoted_record_count_;
+    if (!MayBeSeveralRows(record)) {
+      uses_quotes_ =
+          std::ranges::any_of(record.fields, [&](const CsvField& field) { return RequiresQuotes(field); });
+    } else if (ambiguous_quote_line_ == 0) {
+      ambiguous_quote_line_ = record.line_number;
+    }
   }
   if (record_count_++ == 0) {
     first_line_number_ = record.line_number;
@@ -82,7 +87,7 @@ void CsvRecordChecker::CheckSurplusFields() const {
 // In a file without quoting, one value may start with a quote and a later one end with it.
 void CsvRecordChecker::CheckQuoting() const {
   const bool are_most_quoted = quoted_record_count_ > 1 && 2 * quoted_record_count_ > record_count_;
-  if (uses_quotes_ || quoted_record_count_ == 0 || are_most_quoted) return;
+  if (uses_quotes_ || ambiguous_quote_line_ == 0 || are_most_quoted) return;
   throw UserError(
       fmt::format("{}: line {} opens a quote that encloses further rows; quote each value that contains a "
                   "quote, or state --escape '\"' if those lines are one value",
@@ -95,22 +100,40 @@ bool CsvRecordChecker::MayBeSeveralRows(const CsvRecord& record) const {
   text.resize(text.size() - layout_.separator.size());
   std::ranges::replace(text, '\r', '\n');
   if (field_columns_.size() < 2 || text.find('\n') == std::string::npos) return false;
+  // An address of two lines can have the fields of two rows, so the quotes must enclose a complete row.
+  const auto line_count =
+      std::ranges::count_if(std::views::split(text, '\n'), [](const auto& line) { return !line.empty(); });
+  if (IsSeparatorCommonInText() && line_count < 3) return false;
   return std::ranges::all_of(std::views::split(text, '\n'), [&](const auto& line) {
     return line.empty() || MayBeUnquotedRow({line.begin(), line.end()});
   });
 }
 
+// A file without quoting can have a value such as `"Acme"` too.
+bool CsvRecordChecker::RequiresQuotes(const CsvField& field) const {
+  return field.is_quoted &&
+         (field.text.empty() || field.text.find(layout_.separator) != std::string_view::npos ||
+          field.text.find_first_of("\"\r\n") != std::string_view::npos);
+}
+
+bool CsvRecordChecker::IsSeparatorCommonInText() const {
+  return layout_.separator == "," || layout_.separator == ";";
+}
+
 bool CsvRecordChecker::MayBeUnquotedRow(std::string_view line) const {
   size_t index = 0;
+  bool has_number_or_date = false;
   for (const auto field : std::views::split(line, layout_.separator)) {
     if (index == field_columns_.size()) return false;
     const ColumnDefinition* column = field_columns_[index++];
     const std::string_view text = TrimSpaces({field.begin(), field.end()});
-    if (column != nullptr && (IsNumberType(column->type) || IsTemporal(column->type)) && !text.empty() &&
-        text != file_.csv_format.null_text && text.find_first_of(kDigits) == std::string_view::npos)
-      return false;
+    if (column == nullptr || (!IsNumberType(column->type) && !IsTemporal(column->type)) || text.empty() ||
+        text == file_.csv_format.null_text)
+      continue;
+    if (text.find_first_of(kDigits) == std::string_view::npos) return false;
+    has_number_or_date |= text.find_first_not_of("0123456789+-.,/: TZ") == std::string_view::npos;
   }
-  return index == field_columns_.size();
+  return index == field_columns_.size() && (has_number_or_date || !IsSeparatorCommonInText());
 }
 
 // A concatenated file may have its columns in another order. In a file of one field, its name can be a value.
@@ -164,8 +187,7 @@ bool CsvRecordChecker::MayBeSplitText(const CsvRecord& record, size_t field) con
     const std::string_view text = TrimSpaces(record.fields[index].text);
     return text.empty() || text == file_.csv_format.null_text;
   };
-  if ((layout_.separator != "," && layout_.separator != ";") || !IsTextField(field) || is_null(field + 1))
-    return false;
+  if (!IsSeparatorCommonInText() || !IsTextField(field) || is_null(field + 1)) return false;
   for (size_t index = field + 1; index < field_columns_.size(); ++index) {
     const ColumnDefinition* previous_column = field_columns_[index - 1];
     if (is_null(index)) {

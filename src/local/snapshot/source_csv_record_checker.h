@@ -26,6 +26,8 @@ class CsvRecordChecker {
  private:
   bool IsHeader(const CsvRecord& record) const;
   bool MayBeSeveralRows(const CsvRecord& record) const;
+  bool RequiresQuotes(const CsvField& field) const;
+  bool IsSeparatorCommonInText() const;
   bool MayBeUnquotedRow(std::string_view line) const;
   bool MayHaveSplitValue(const CsvRecord& record) const;
   bool MayBeSplitNumber(const CsvRecord& record, size_t field) const;

@@ -86,6 +86,13 @@ std::string FormatReaderCall(const std::filesystem::path& path) {
   return fmt::format("read_parquet({}, hive_partitioning = false)", QuoteInputPath(path));
 }
 
+std::string FormatLeafValues(const std::filesystem::path& path, const std::string& column_sql,
+                             const std::string& query) {
+  return fmt::format(
+      "(WITH column_values AS (SELECT {} AS value, row_number() OVER () AS position FROM {} AS file) {})",
+      column_sql, FormatReaderCall(path), query);
+}
+
 }  // namespace
 
 ParquetSourceReader::ParquetSourceReader(TaskDatabase& database, const TableDefinition& table,
@@ -136,11 +143,42 @@ std::vector<ParquetSourceReader::SourceColumn> ParquetSourceReader::ListFileColu
     }
     SourceColumn& column = columns.back();
     column.precision = std::max(column.precision, static_cast<int>(std::get<BigInt>(element[2]).get_si()));
-    column.is_int96 |= element[3] == SqlValue(BigInt(1)) && column.type.name.starts_with("TIMESTAMP");
+    column.is_int96 |= element[3] == SqlValue(BigInt(1));
     if (element[4] == SqlValue(BigInt(1))) column.nanosecond_elements.insert(index);
     nested_element_count += std::get<BigInt>(element[1]).get_ui();
   }
   return columns;
+}
+
+std::vector<ParquetSourceReader::Leaf> ParquetSourceReader::ListLeaves(const std::filesystem::path& path,
+                                                                       const SourceColumn& column,
+                                                                       const std::string& query) const {
+  const auto describe_item = [&](std::string_view item) {
+    return database_.GetConnection().QueryRows(
+        fmt::format("SELECT column_name, column_type FROM (DESCRIBE SELECT {} FROM {})", item,
+                    FormatLeafValues(path, column.sql, query)));
+  };
+  const std::string type = std::get<std::string>(describe_item("value").rows[0][1]);
+  std::vector<std::string> parts;
+  if (type.ends_with(']')) {
+    parts = {"unnest(value)"};
+  } else if (type.starts_with("MAP")) {
+    parts = {"map_entries(value)"};
+  } else if (type.starts_with("STRUCT")) {
+    const RowSet fields = describe_item("unnest(value)");
+    parts.reserve(fields.rows.size());
+    for (const SqlRow& field : fields.rows)
+      parts.push_back(fmt::format("struct_extract(value, {})", QuoteString(std::get<std::string>(field[0]))));
+  } else {
+    return {{query, ParseType(type)}};
+  }
+  std::vector<Leaf> leaves;
+  for (const std::string& part : parts) {
+    std::ranges::move(
+        ListLeaves(path, column, fmt::format("SELECT {} AS value, position FROM ({})", part, query)),
+        std::back_inserter(leaves));
+  }
+  return leaves;
 }
 
 uint64_t ParquetSourceReader::FindRow(const std::filesystem::path& path, const SourceColumn& column,
@@ -255,7 +293,11 @@ void ParquetSourceReader::CheckTimeUnits() const {
 }
 
 void ParquetSourceReader::CheckTimeRanges() const {
-  if (std::ranges::none_of(columns_, IsDateOrAnyTimestamp, &SourceColumn::type)) return;
+  const auto may_contain_dates = [](const SourceColumn& column) {
+    return column.type.name.find("DATE") != std::string::npos ||
+           column.type.name.find("TIMESTAMP") != std::string::npos;
+  };
+  if (std::ranges::none_of(columns_, may_contain_dates)) return;
   const bool may_have_missing_times = HasMetadata("parquet_file_metadata", "created_by LIKE 'fastparquet%'");
   // Spark 2 and Hive write a calendar that is Julian before 1582-10-15. Spark 3 marks it.
   const bool has_spark_version = HasMetadata("parquet_kv_metadata", "key = 'org.apache.spark.version'");
@@ -269,17 +311,24 @@ void ParquetSourceReader::CheckTimeRanges() const {
                                             "key = 'org.apache.spark.legacyINT96' OR (key = "
                                             "'org.apache.spark.version' AND value::VARCHAR LIKE '3.0.%')");
   for (const SourceColumn& column : columns_) {
-    if (!IsDateOrAnyTimestamp(column.type)) continue;
-    if (may_have_missing_times && column.type.kind != TypeKind::kDate) {
+    if (!may_contain_dates(column)) continue;
+    if (may_have_missing_times && IsDateOrAnyTimestamp(column.type) && column.type.kind != TypeKind::kDate) {
       const std::string_view unit = column.type.name == "TIMESTAMP_NS" ? "ns" : "us";
       RefuseRow(FindRow(file_.path, column, fmt::format("epoch_{}({}) < -{}", unit, column.sql, INT64_MAX)),
                 column, kMissingTimeCause);
     }
     if (!has_legacy_dates && !(has_legacy_int96 && column.is_int96)) continue;
-    RefuseRow(
-        FindRow(file_.path, column, fmt::format("epoch({}) < epoch(DATE '1582-10-15')", column.sql)), column,
-        "is before 1582-10-15 in the legacy calendar of Spark and Hive, so it would shift; export it with "
-        "datetimeRebaseModeInWrite and int96RebaseModeInWrite set to CORRECTED, or as text");
+    for (const Leaf& leaf : ListLeaves(file_.path, column)) {
+      if (!IsDateOrAnyTimestamp(leaf.type) || (!has_legacy_dates && leaf.type.kind == TypeKind::kDate))
+        continue;
+      const RowSet positions = database_.GetConnection().QueryRows(fmt::format(
+          "SELECT coalesce(min(position), 0) FROM {} WHERE epoch(value) < epoch(DATE '1582-10-15')",
+          FormatLeafValues(file_.path, column.sql, leaf.query)));
+      RefuseRow(
+          std::get<BigInt>(positions.rows[0][0]).get_ui(), column,
+          "is before 1582-10-15 in the legacy calendar of Spark and Hive, so it would shift; export it with "
+          "datetimeRebaseModeInWrite and int96RebaseModeInWrite set to CORRECTED, or as text");
+    }
   }
 }
 
@@ -300,10 +349,9 @@ void ParquetSourceReader::CheckNanoseconds() const {
   const std::filesystem::path copy_path = database_.MakeTemporaryPath();
   CopyWithRawTimestamps(file_.path, nanosecond_elements, copy_path);
   for (const SourceColumn& column : columns) {
-    if (column.is_int96) {
-      RefuseRow(FindInt96WithNanoseconds(copy_path, column), column, kCause);
+    if (column.is_int96) RefuseRow(FindInt96WithNanoseconds(copy_path, column), column, kCause);
+    if (column.nanosecond_elements.empty() || (column.is_int96 && IsDateOrAnyTimestamp(column.type)))
       continue;
-    }
     if (!IsDateOrAnyTimestamp(column.type)) {
       const std::string condition =
           fmt::format(R"(regexp_matches({}::VARCHAR, ':\d\d\.\d{{6}}0*[1-9]'))", column.sql);
@@ -323,15 +371,18 @@ void ParquetSourceReader::CheckNanoseconds() const {
 
 uint64_t ParquetSourceReader::FindInt96WithNanoseconds(const std::filesystem::path& copy_path,
                                                        const SourceColumn& column) const {
-  ResultStream stream = database_.GetConnection().StreamQuery(
-      fmt::format("SELECT hex(unnest([value], recursive := true)), position FROM (SELECT {} AS value, "
-                  "row_number() OVER () AS position FROM {} AS file)",
-                  column.sql, FormatReaderCall(copy_path)));
-  while (const std::optional<ResultBatch> batch = stream.ReadBatch()) {
-    const ResultColumn& values = batch->GetColumn(0);
-    for (size_t index = 0; index < batch->GetRowCount(); ++index) {
-      if (!values.IsNull(index) && !IsWholeMicrosecond(values.GetString(index)))
-        return static_cast<uint64_t>(batch->GetColumn(1).GetInteger(index));
+  const std::vector<Leaf> leaves = ListLeaves(file_.path, column);
+  const std::vector<Leaf> raw_leaves = ListLeaves(copy_path, column);
+  for (size_t leaf = 0; leaf < leaves.size(); ++leaf) {
+    if (!IsDateOrAnyTimestamp(leaves[leaf].type) || raw_leaves.at(leaf).type.name != "BLOB") continue;
+    ResultStream stream = database_.GetConnection().StreamQuery(
+        "SELECT hex(value), position FROM " + FormatLeafValues(copy_path, column.sql, leaves[leaf].query));
+    while (const std::optional<ResultBatch> batch = stream.ReadBatch()) {
+      const ResultColumn& values = batch->GetColumn(0);
+      for (size_t index = 0; index < batch->GetRowCount(); ++index) {
+        if (!values.IsNull(index) && !IsWholeMicrosecond(values.GetString(index)))
+          return static_cast<uint64_t>(batch->GetColumn(1).GetInteger(index));
+      }
     }
   }
   return 0;

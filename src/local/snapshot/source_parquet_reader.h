@@ -30,14 +30,23 @@ class ParquetSourceReader {
   struct SourceColumn {
     std::string name;
     std::string sql;
-    SqlType type;        // as DuckDB reads it
-    size_t element = 0;  // its index in the file's schema; zero for a partition value
-    int precision = 0;   // of its widest DECIMAL that is stored as bytes
-    bool is_int96 = false;
+    SqlType type;                          // as DuckDB reads it
+    size_t element = 0;                    // its index in the file's schema; zero for a partition value
+    int precision = 0;                     // of its widest DECIMAL that is stored as bytes
+    bool is_int96 = false;                 // it, or one of its leaves
     std::set<size_t> nanosecond_elements;  // the leaves that DuckDB reads in microseconds
   };
 
+  // A column that is not nested, or a scalar part of one that is.
+  struct Leaf {
+    std::string query;  // selects `value` and its row number `position` from `column_values`
+    SqlType type;
+  };
+
   std::vector<SourceColumn> ListFileColumns() const;
+  // Those of the part of `column` that `query` selects in the manner of Leaf::query.
+  std::vector<Leaf> ListLeaves(const std::filesystem::path& path, const SourceColumn& column,
+                               const std::string& query = "FROM column_values") const;
   // The number of the first row of `path` whose value in `column` is not NULL and satisfies the SQL
   // `condition`, or zero.
   uint64_t FindRow(const std::filesystem::path& path, const SourceColumn& column,
