@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "compiler/passes/aggregate_algebra.h"
+#include "compiler/passes/deferred_errors.h"
+#include "plan/analysis/overflow.h"
 #include "plan/expression_traits.h"
 #include "plan/substitution_size.h"
 
@@ -25,6 +27,70 @@ PlanPtr InsertFilter(const PlanPtr& plan, ExpressionPtr predicate) {
                             ? MakeFilter(plan->inputs.front(), predicate)
                             : InsertFilter(plan->inputs.front(), predicate);
   return input ? ReplaceInputs(plan, {input}) : nullptr;
+}
+
+PlanPtr InsertConjuncts(const PlanPtr& plan, const Filter& filter, PassContext& context) {
+  PlanPtr input = plan->inputs.front();
+  if (PlanPtr moved = InsertFilter(input, filter.predicate)) return moved;
+  std::vector<ExpressionPtr> remaining;
+  for (const ExpressionPtr& conjunct : SplitConjunction(filter.predicate)) {
+    if (PlanPtr moved = InsertFilter(input, conjunct);
+        moved && !CanRaiseError(conjunct, input, context.analyzer)) {
+      input = std::move(moved);
+    } else {
+      remaining.push_back(conjunct);
+    }
+  }
+  return input == plan->inputs.front() ? plan : MakeFilter(input, MakeConjunction(std::move(remaining)));
+}
+
+bool HasOtherError(const ExpressionPtr& expression) {
+  if (IsErrorGuard(expression) && TestsCapacity(expression->arguments[1]))
+    return HasOtherError(expression->arguments[0]) || HasOtherError(expression->arguments[2]);
+  return IsCallOf(expression, {Function::kError}) ||
+         std::ranges::any_of(expression->arguments, HasOtherError);
+}
+
+// Replaces `column` of `plan` by its value without a capacity test and by a flag, and returns a guard over
+// these. Null if `column` has no such test, or if an operator reads it.
+ExpressionPtr ExtractCapacityTest(PlanPtr& plan, ColumnId column, PassContext& context) {
+  if (!GetColumns(plan).contains(column) || !context.IsSecret(plan)) return nullptr;
+  if (plan->GetIf<Project>() != nullptr) {
+    Substitution definitions = GetDefinitions(plan);
+    const ExpressionPtr definition = definitions.at(column);
+    if (!TestsCapacity(definition) || HasOtherError(definition)) return nullptr;
+    const PlanColumn value = context.MakeFreshColumn(definition->type);
+    const PlanColumn has_failed = context.MakeFreshColumn(kBooleanType);
+    definitions[value.id] = RemoveGuards(definition);
+    definitions[has_failed.id] = TestFailure(definition);
+    std::vector<PlanColumn> columns = plan->columns;
+    *std::ranges::find(columns, column, &PlanColumn::id) = value;
+    columns.push_back(has_failed);
+    plan = MakeProjection(plan->inputs.front(), columns, definitions);
+    return MakeErrorGuard(MakeColumn(has_failed), MakeColumn(value), kBoundExceededMessage);
+  }
+  if (plan->GetIf<Aggregate>() != nullptr || plan->GetIf<Union>() != nullptr || IsBarrier(plan) ||
+      GetReferencedColumns(plan->op).contains(column))
+    return nullptr;
+  std::vector<PlanPtr> inputs = plan->inputs;
+  for (PlanPtr& input : inputs) {
+    if (ExpressionPtr guard = ExtractCapacityTest(input, column, context)) {
+      plan = ReplaceInputs(plan, std::move(inputs));
+      return guard;
+    }
+  }
+  return nullptr;
+}
+
+PlanPtr HoistCapacityTests(const PlanPtr& plan, Project project, PassContext& context) {
+  PlanPtr input = plan->inputs.front();
+  Substitution guards;
+  for (const ColumnId column : GetReferencedColumns(plan->op)) {
+    if (ExpressionPtr guard = ExtractCapacityTest(input, column, context)) guards[column] = std::move(guard);
+  }
+  if (guards.empty()) return plan;
+  for (ExpressionPtr& output : project.expressions) output = Substitute(output, guards);
+  return RebuildNode(plan, std::move(project), {input});
 }
 
 bool IsConcatenation(const PlanPtr& plan, ColumnId column) {
@@ -75,11 +141,8 @@ PlanPtr GuardOutputs(const PlanPtr& plan, Project project, PassContext& context)
 }  // namespace
 
 PlanPtr FilterBeforeCapacityTests(const PlanPtr& plan, PassContext& context) {
-  return context.RewriteSecretNodes<Filter>(
-      plan, [](const PlanPtr& node, const Filter& filter, PassContext& /*context*/) {
-        const PlanPtr moved = InsertFilter(node->inputs.front(), filter.predicate);
-        return moved ? moved : node;
-      });
+  return context.RewriteSecretNodes<Project>(context.RewriteSecretNodes<Filter>(plan, InsertConjuncts),
+                                             HoistCapacityTests);
 }
 
 PlanPtr DeferCapacityErrors(const PlanPtr& plan, PassContext& context) {

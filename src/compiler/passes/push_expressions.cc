@@ -7,6 +7,7 @@
 #include "compiler/passes/deferred_errors.h"
 #include "compiler/passes/move_pair_filters.h"
 #include "compiler/passes/null_padding.h"
+#include "compiler/passes/remove_distinct.h"
 #include "compiler/passes/simplify.h"
 #include "plan/analysis/overflow.h"
 #include "plan/expression_simplifier.h"
@@ -275,13 +276,19 @@ PlanPtr ExtractGuardedFilters(const PlanPtr& plan, Aggregate aggregate, PassCont
     if (argument->kind != ExpressionKind::kCase || operands.size() != 3 || !IsNullConstant(operands[2]) ||
         CanFail(argument) || !CanSuppressErrors(operands[1], plan->inputs.front(), context.analyzer))
       continue;
+    // The owners test for each value of a small domain, and do not group by it.
+    const Domain domain = context.analyzer.GetBounds(plan->inputs.front(), argument).domain;
+    if (call.function == Function::kCount && domain && domain->size() <= kMaxEnumeratedDistinctValues)
+      continue;
     const ExpressionPtr is_selected = call.filter ? call.filter : MakeBoolean(true);
     call.filter =
         MakeCase({operands[0], MakeErrorGuard(TestForError(operands[1]), is_selected), MakeBoolean(false)});
     call.arguments = {SuppressErrors(operands[1])};
     has_changed = true;
   }
-  return has_changed ? RebuildNode(plan, std::move(aggregate), plan->inputs) : plan;
+  return has_changed && context.ChooseRewrite("extract guarded filters", plan, true)
+             ? RebuildNode(plan, std::move(aggregate), plan->inputs)
+             : plan;
 }
 
 // Only one copy below a barrier is evaluated, so each gets the expressions of all, as further keys.

@@ -9,7 +9,6 @@
 namespace tercet {
 namespace {
 
-constexpr size_t kMaxEnumeratedDistinctValues = 16;
 constexpr uint64_t kMaxGroupsOfSeparateAggregates = 256;
 
 PlanPtr RemoveDistinctCalls(const PlanPtr& plan, const Aggregate& aggregate, PassContext& context);

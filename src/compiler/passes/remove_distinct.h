@@ -13,6 +13,8 @@
 
 namespace tercet {
 
+inline constexpr size_t kMaxEnumeratedDistinctValues = 16;  // of rule 2
+
 PlanPtr RemoveDistinct(const PlanPtr& plan, PassContext& context);
 
 // True if no two rows of one group of the Aggregate `plan` agree on the arguments of `call`.
