@@ -126,6 +126,7 @@ void ContributorTests::TraceNode(const PlanPtr& node) {
   if (aggregate != nullptr || node->GetIf<Project>() != nullptr) {
     for (const auto& [column, definition] : GetDefinitions(node)) {
       origins_[column] = TraceValue(definition);
+      if (!GetColumns(definition).contains(column)) definitions_[column] = definition;
       if (IsColumn(definition) && scan_copies_.contains(definition->column)) scan_copies_.insert(column);
     }
   }
@@ -326,6 +327,21 @@ bool ContributorTests::IsBandLimit(const Test& test) const {
       tests_, [&](const Test& other) { return FormsBands(test, other) || FormsBands(other, test); });
 }
 
+bool ContributorTests::TestsUnpivotedValue(const ExpressionPtr& predicate) const {
+  if (!IsCallOf(predicate, {Function::kIsNotNull})) return false;
+  ExpressionPtr value = predicate->arguments[0];
+  while (IsColumn(value) && definitions_.contains(value->column)) value = definitions_.at(value->column);
+  if (value->kind != ExpressionKind::kCase) return false;
+  const auto is_series = [&](const LeafColumn& column) { return series_.contains(column.leaf); };
+  for (size_t index = 0; index < value->arguments.size(); ++index) {
+    const LeafColumns columns = TraceValue(value->arguments[index]);
+    const bool is_condition = index % 2 == 0 && index + 1 < value->arguments.size();
+    if (!std::ranges::all_of(columns, is_series) && (is_condition || std::ranges::any_of(columns, is_series)))
+      return false;
+  }
+  return true;
+}
+
 bool ContributorTests::CanSeparateContributors(const Test& test) const {
   const ExpressionPtr& predicate = test.predicate;
   const bool compares_leaves = ComparesLeaves(predicate);
@@ -351,6 +367,7 @@ bool ContributorTests::CanSeparateContributors(const Test& test) const {
   if (!reads_scan && !reads_attribute) return false;
   // The recipient can give each contributor a value of its own.
   if (!reads_scan && reads_chosen_attribute) return true;
+  if (TestsUnpivotedValue(predicate)) return false;
   // A threshold of an amount or a date names no contributor.
   return !IsOrderComparison(predicate) || predicate->arguments[0]->type.kind == TypeKind::kVarchar;
 }

@@ -62,6 +62,8 @@ class ContributorTests {
   // and those ranges are disjoint. A table's ranges count as disjoint unless the value is an identifier.
   bool FormsBands(const Test& lower, const Test& upper) const;
   bool IsBandLimit(const Test& test) const;
+  // Whether `predicate` is IS NOT NULL of a value that a series alone selects from a row, as in UNPIVOT.
+  bool TestsUnpivotedValue(const ExpressionPtr& predicate) const;
   bool CanSeparateContributors(const Test& test) const;
   // The tests of identifiers against constants, with all columns replaced by one.
   std::vector<ExpressionPtr> ListSelections(bool includes_exclusions) const;
@@ -72,7 +74,8 @@ class ContributorTests {
   PlanPtr aggregate_;
   PlanPtr scan_;
   std::map<ColumnId, LeafColumns> origins_;
-  ColumnSet scan_copies_;  // the columns that equal one of the scan
+  std::map<ColumnId, ExpressionPtr> definitions_;  // of the computed or renamed columns
+  ColumnSet scan_copies_;                          // the columns that equal one of the scan
   std::vector<Test> tests_;
   std::vector<ExpressionPtr> calculations_;  // the operations that are no predicates
   std::set<ExpressionPtr> exclusions_;  // the tests of the conjuncts `a <> b`, `a > 0` and `a NOT IN (...)`

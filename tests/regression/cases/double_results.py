@@ -19,7 +19,9 @@ def load_groups(
 ) -> None:
     """Starts a federation with the table t (k, x, y), whose rows alternate between two owners."""
     schema = f"CREATE TABLE t (k INTEGER, x {types[0]}, y {types[1]});"
-    federation.start_nodes(schema, '[tables.t]\nowners = ["b", "c"]\nranges.k = [0, 1000]\n' + ALLOW_ROWS)
+    # `options` pad the table. A range for k keeps the aggregation of those rows quick.
+    key_range = "ranges.k = [0, 1000]\n" if options else ""
+    federation.start_nodes(schema, '[tables.t]\nowners = ["b", "c"]\n' + key_range + ALLOW_ROWS)
     rows = [f"({key}, '{x}', '{y}')" for key, group in enumerate(groups) for x, y in group]
     for index, owner in enumerate(OWNERS):
         values = ", ".join(rows[index::2])
