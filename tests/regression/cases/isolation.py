@@ -7,7 +7,9 @@ PATTERN = "repeat(repeat('%_', 1000), 1000)"
 DEEP_CONDITION = f"{PATTERN} LIKE {PATTERN}"
 # The binder evaluates a LIMIT, and the compiler a filter.
 DEEP_LIMIT_SQL = f"SELECT count(*) FROM t LIMIT ({DEEP_CONDITION})::INTEGER"
-DEEP_FILTER_SQL = f"SELECT count(*) FROM t WHERE {DEEP_CONDITION}"
+DEEP_JSON = "repeat('[', 500000) || repeat(']', 500000)"
+DEEP_FILTER_SQL = f"SELECT count(*) FROM t WHERE length(json_structure({DEEP_JSON})) > 0"
+SLOW_CONDITION = f"'{'a' * 200}' LIKE '{'%a_' * 12}%b'"
 
 
 def case_stack_overflow_through_postgres(federation: Federation) -> None:
@@ -51,7 +53,7 @@ def case_fatal_queries_beside_valid_query(federation: Federation) -> None:
         "2027-01-08",
     )
     valid_file = approve_sql(federation, COUNT_SQL)
-    endless_sql = f"SELECT count(*) FROM t WHERE '{'a' * 200}' LIKE '{'%a_' * 12}%b'"
+    endless_sql = f"SELECT count(*) FROM t WHERE round(amount, ({SLOW_CONDITION})::INTEGER) > 0"
     files = [valid_file, *map(federation.write_query, [DEEP_LIMIT_SQL, DEEP_FILTER_SQL, endless_sql])]
     options = ["--batch-id", "night", "--as-of", "2027-01-08", "--timeout", 300]
     result = federation.run_command("submit", *files, *options, timeout_seconds=400)
@@ -61,3 +63,10 @@ def case_fatal_queries_beside_valid_query(federation: Federation) -> None:
     check_condition(states == ["released"] + ["refused"] * 3, "one answer and three refusals", states)
     name = valid_file.removesuffix(".sql")
     check_rows(federation.run_command("fetch", "night", name, "--format", "csv"), [["1"]])
+
+
+def case_long_patterns_in_filter(federation: Federation) -> None:
+    """Outside DuckDB's binder, patterns with many wildcards are answered."""
+    start_trades(federation)
+    for condition, count in ((DEEP_CONDITION, "10"), (SLOW_CONDITION, "0")):
+        check_rows(federation.run_query(approve_sql(federation, f"{COUNT_SQL} WHERE {condition}")), [[count]])
