@@ -130,12 +130,49 @@ ExpressionPtr MeasureResult(const ExpressionPtr& call) {
   return IsFormatting(call) ? Apply(Function::kAdd, bytes, MeasurePadding(call)) : bytes;
 }
 
-// The rows on which `node` can evaluate `call`.
-PlanPtr SelectEvaluatedRows(const PlanPtr& node, const ExpressionPtr& call) {
+bool ContainsAny(const ExpressionPtr& expression, const std::vector<ExpressionPtr>& calls) {
+  return ContainsEqual(calls, expression) ||
+         std::ranges::any_of(expression->arguments,
+                             [&](const ExpressionPtr& operand) { return ContainsAny(operand, calls); });
+}
+
+// FALSE where a CASE keeps `expression` from evaluating `call`. It evaluates none of `long_calls`.
+ExpressionPtr TestEvaluation(const ExpressionPtr& expression, const ExpressionPtr& call,
+                             const std::vector<ExpressionPtr>& long_calls) {
+  if (!ContainsAny(expression, {call})) return MakeBoolean(false);
+  if (AreEqual(expression, call)) return MakeBoolean(true);
+  const bool is_case = expression->kind == ExpressionKind::kCase;
+  std::vector<ExpressionPtr> tests = expression->arguments;
+  for (size_t index = 0; index < tests.size(); ++index) {
+    ExpressionPtr& test = tests[index];
+    const bool is_condition = is_case && index % 2 == 0 && index + 1 < tests.size();
+    if (is_condition && (ContainsAny(test, long_calls) || ContainsCallOf(test, Function::kError)))
+      return MakeBoolean(true);
+    test = is_condition ? SuppressErrors(test) : TestEvaluation(test, call, long_calls);
+  }
+  if (is_case) return MakeCase(std::move(tests));
+  return tests.size() == 1 ? tests.front() : MakePredicate(Function::kOr, tests);
+}
+
+// The rows on which `node` can evaluate `call`, which is one of `long_calls`.
+PlanPtr SelectEvaluatedRows(const PlanPtr& node, const ExpressionPtr& call,
+                            const std::vector<ExpressionPtr>& long_calls) {
   for (const PlanPtr& input : node->inputs) {
     if (ReadsOnly(call, GetColumns(input))) return input;
   }
-  const EquiJoinKeys keys = GetEquiJoinKeys(node->GetIf<Join>()->condition, node->inputs[0], node->inputs[1]);
+  const Join& join = std::get<Join>(node->op);
+  EquiJoinKeys keys = GetEquiJoinKeys(join.condition, node->inputs[0], node->inputs[1]);
+  // An inner join evaluates its comparisons of the two inputs before its other conjuncts.
+  for (const ExpressionPtr& conjunct : SplitConjunction(join.condition)) {
+    if (!IsOrderComparison(conjunct) || ContainsAny(conjunct, long_calls) ||
+        (join.type != JoinType::kInner && HasVariableLength(call->type)))
+      continue;
+    for (const size_t side : {0, 1}) {
+      if (ReadsOnly(conjunct->arguments[0], GetColumns(node->inputs[side])) &&
+          ReadsOnly(conjunct->arguments[1], GetColumns(node->inputs[1 - side])))
+        keys.conjuncts.push_back(conjunct);
+    }
+  }
   return MakeJoin(JoinType::kInner, node->inputs[0], node->inputs[1], MakeConjunction(keys.conjuncts));
 }
 
@@ -153,9 +190,12 @@ PlanPtr MakeMeasurementPlan(const PlanPtr& rows, const ExpressionPtr& bytes, dou
 }
 
 // Infinite bytes if `call` compares too many pairs of bytes, and otherwise those of its matrix.
-std::vector<PlanPtr> MeasureBytePairs(const PlanPtr& rows, const ExpressionPtr& call) {
-  const ExpressionPtr pair_count =
-      Apply(Function::kMultiply, MeasureOperand(call->arguments[0]), MeasureOperand(call->arguments[1]));
+std::vector<PlanPtr> MeasureBytePairs(const PlanPtr& rows, const ExpressionPtr& call,
+                                      const ExpressionPtr& is_evaluated) {
+  const ExpressionPtr pair_count = MakeCase(
+      {is_evaluated,
+       Apply(Function::kMultiply, MeasureOperand(call->arguments[0]), MeasureOperand(call->arguments[1])),
+       MakeReal(0)});
   const PlanPtr total = MakeMeasurementPlan(rows, pair_count, kVectorRows);
   const ExpressionPtr exceeds_limit =
       MakePredicate(Function::kGreater, {MakeColumn(total->columns[0]), MakeReal(GetMaxBytePairs(call))});
@@ -178,11 +218,15 @@ std::vector<PlanPtr> StringMeasurements::ListPlans(const PlanPtr& node) {
   for (const ExpressionPtr& call : long_calls) {
     // DuckDB refuses TRY around error().
     if (ContainsCallOf(call, Function::kError)) continue;
-    const PlanPtr rows = SelectEvaluatedRows(node, call);
+    const PlanPtr rows = SelectEvaluatedRows(node, call, long_calls);
     if (HasVariableLength(call->type))
       plans.push_back(MakeMeasurementPlan(rows, MeasureResult(call), kVectorRows));
-    if (GetMaxBytePairs(call) < kUnboundedLength)
-      std::ranges::copy(MeasureBytePairs(rows, call), std::back_inserter(plans));
+    if (GetMaxBytePairs(call) == kUnboundedLength) continue;
+    std::vector<ExpressionPtr> tests = {MakeBoolean(false)};
+    for (const ExpressionPtr& expression : GetExpressions(node->op))
+      FindOrAppend(tests, TestEvaluation(expression, call, long_calls));
+    std::ranges::copy(MeasureBytePairs(rows, call, MakePredicate(Function::kOr, tests)),
+                      std::back_inserter(plans));
   }
   BoundOutputs(node);
   return plans;
