@@ -162,7 +162,11 @@ class SqlTask {
         BuildSpeculativePlan(plan, [this](const PlanPtr& node) { return materialized_.contains(node); });
     std::optional<QueryError> error = try_plan(speculative);
     if (error && !error->is_limit_exceeded && speculative != plan) error = try_plan(plan);
-    return error;
+    if (!error || !error->is_limit_exceeded) return error;
+    const PlanPtr guarded = GuardQuadraticCalls(plan, [this](const PlanPtr& node) {
+      return materialized_.contains(node) || plan_.receivers.contains(node);
+    });
+    return guarded == plan ? error : try_plan(guarded);
   }
 
   // Returns false, and fails `relations`, if `plan` has a QueryError.

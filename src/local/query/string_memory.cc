@@ -141,13 +141,14 @@ ExpressionPtr TestEvaluation(const ExpressionPtr& expression, const ExpressionPt
                              const std::vector<ExpressionPtr>& long_calls) {
   if (!ContainsAny(expression, {call})) return MakeBoolean(false);
   if (AreEqual(expression, call)) return MakeBoolean(true);
-  const bool is_case = expression->kind == ExpressionKind::kCase;
   std::vector<ExpressionPtr> tests = expression->arguments;
+  // A CASE whose conditions cannot be evaluated here counts as a call that evaluates all its operands.
+  bool is_case = expression->kind == ExpressionKind::kCase;
+  for (size_t index = 0; is_case && index + 1 < tests.size(); index += 2)
+    is_case = !ContainsAny(tests[index], long_calls) && !ContainsCallOf(tests[index], Function::kError);
   for (size_t index = 0; index < tests.size(); ++index) {
     ExpressionPtr& test = tests[index];
     const bool is_condition = is_case && index % 2 == 0 && index + 1 < tests.size();
-    if (is_condition && (ContainsAny(test, long_calls) || ContainsCallOf(test, Function::kError)))
-      return MakeBoolean(true);
     test = is_condition ? SuppressErrors(test) : TestEvaluation(test, call, long_calls);
   }
   if (is_case) return MakeCase(std::move(tests));
@@ -209,7 +210,65 @@ std::vector<PlanPtr> MeasureBytePairs(const PlanPtr& rows, const ExpressionPtr& 
   return plans;
 }
 
+// The least GetMaxBytePairs of the calls in `expression`.
+double GetLeastBytePairLimit(const ExpressionPtr& expression) {
+  double limit = GetMaxBytePairs(expression);
+  for (const ExpressionPtr& operand : expression->arguments)
+    limit = std::min(limit, GetLeastBytePairLimit(operand));
+  return limit;
+}
+
+// If `is_filter`, the result may be FALSE instead of NULL.
+ExpressionPtr GuardOperands(const ExpressionPtr& expression, bool is_filter) {
+  const double limit = GetLeastBytePairLimit(expression);
+  if (limit == kUnboundedLength) return expression;
+  const bool is_connective = IsCallOf(expression, {Function::kAnd, Function::kOr});
+  ExpressionPtr result = MapArguments(expression, [&](const ExpressionPtr& operand) {
+    return GuardOperands(operand, is_filter && is_connective);
+  });
+  if (!is_connective) return result;
+  const bool is_or = expression->function == Function::kOr;
+  std::vector<ExpressionPtr> branches;
+  for (const ExpressionPtr& operand : expression->arguments) {
+    if (GetLeastBytePairLimit(operand) == limit || ContainsCallOf(operand, Function::kError)) continue;
+    const Function comparison =
+        is_filter && !is_or ? Function::kIsDistinctFrom : Function::kIsNotDistinctFrom;
+    branches.push_back(MakePredicate(comparison, {SuppressErrors(operand), MakeBoolean(is_or || is_filter)}));
+    branches.push_back(MakeBoolean(is_or));
+  }
+  if (branches.empty()) return result;
+  branches.push_back(std::move(result));
+  return MakeCase(std::move(branches));
+}
+
 }  // namespace
+
+PlanPtr GuardQuadraticCalls(const PlanPtr& plan, const std::function<bool(const PlanPtr&)>& is_stored) {
+  std::map<PlanPtr, PlanPtr> results;
+  const PlanMapper guard_node = [&](const PlanPtr& node) -> PlanPtr {
+    if (is_stored(node)) return node;
+    if (results.contains(node)) return results.at(node);
+    const auto guard_expression = [&](const ExpressionPtr& expression) {
+      if (node->GetIf<Join>() == nullptr) return GuardOperands(expression, node->GetIf<Filter>() != nullptr);
+      // The other conjuncts stay outside the CASE too, where DuckDB uses them as join keys.
+      ExpressionPtr guarded = GuardOperands(expression, false);
+      if (AreEqual(guarded, expression)) return expression;
+      std::vector<ExpressionPtr> conjuncts = SplitConjunction(expression);
+      std::erase_if(conjuncts, [](const ExpressionPtr& conjunct) {
+        return GetLeastBytePairLimit(conjunct) < kUnboundedLength;
+      });
+      conjuncts.push_back(std::move(guarded));
+      return MakeConjunction(std::move(conjuncts));
+    };
+    const PlanPtr mapped = MapInputs(node, guard_node);
+    const Operator op = MapExpressions(mapped->op, guard_expression);
+    const bool is_unchanged = std::ranges::equal(
+        GetExpressions(op), GetExpressions(mapped->op),
+        [](const ExpressionPtr& left, const ExpressionPtr& right) { return AreEqual(left, right); });
+    return results[node] = is_unchanged ? mapped : RebuildNode(mapped, op, mapped->inputs);
+  };
+  return guard_node(plan);
+}
 
 std::vector<PlanPtr> StringMeasurements::ListPlans(const PlanPtr& node) {
   std::vector<ExpressionPtr> long_calls;

@@ -3,6 +3,7 @@
 // and of those whose time grows with the product of two lengths.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <vector>
@@ -10,6 +11,11 @@
 #include "local/query/size_estimator.h"
 
 namespace tercet {
+
+// DuckDB can reorder the operands of AND and OR. Returns an equivalent plan in which a CASE skips a quadratic
+// call where another operand decides the result; `plan` itself if it has no such call. Nodes for which
+// `is_stored` is true stay unchanged.
+PlanPtr GuardQuadraticCalls(const PlanPtr& plan, const std::function<bool(const PlanPtr&)>& is_stored);
 
 // For one statement.
 class StringMeasurements {
