@@ -12,3 +12,5 @@
   the text alone would fail ordinary calls, which are linear.
 - **Tests.** `long_patterns.many_wildcards`, `PatternPrinterTest.*`, `OwnerStatementsTest.PatternsWithManyWildcardsAreAnswered`, `.AQuadraticFunctionOfLongStringsFailsItsQuery`.
 - **Cost.** One more scan for a call whose operands can exceed the limit. The matcher's speed was not measured.
+- **Status of the remainder.** No promise bounds a statement's time, as `docs/local_stage.md` states. With that `regexp_replace`, 20,000 bytes took 1.7 s and 40,000 took 6.1 s, with the right answer.
+  With 1 MB, `cancel` ended the batch, and the owner's next query was answered.

@@ -7,3 +7,5 @@
 - **Rejected.** Marks in the log would grow it with the duration of batches. Line checksums as marks would let a party test guesses of byte counts.
 - **Tests.** `audit_completeness.audit_after_restore_of_backup_during_batch`, `ledger_rollbacks.restore_*`.
 - **Cost.** A message type, and a file per organization at each party. One round trip and up to three more syncs before each batch start and each release; concurrent releases share a mark. A mark every 2 s during a batch. A whole organization's backup from the last 2 s before a failure in a batch can still lack those seconds' counts.
+- **Open.** After such a restore, `audit` omits the shares sent since the backup and exits with 0. A hung sync of the coordinator's ledger extends the 2 s.
+  `unpublished_ledger_marks.restore_of_backup_after_last_mark` uses that, and is expected to fail.

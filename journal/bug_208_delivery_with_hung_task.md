@@ -9,3 +9,5 @@
 **Tests.** `hung_deliveries`, `hung_disks.hung_*`.
 
 **Cost.** One probe per second for each long call, and a field in a worker's report. A sync that outlasts `--timeout` fails the delivery with exit code 3.
+
+**Open.** While `strace` fails every read of a Parquet file with `EINTR`, the reader retries without end, and the command outlasts its timeout. No input file is known to cause such a loop. `looping_deliveries.delivery_with_looping_read` is expected to fail.

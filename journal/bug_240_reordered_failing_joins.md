@@ -9,3 +9,4 @@
 - **Not fixed.** An operation that itself reads both inputs, such as `l.amount * w.factor`, can still fail on any pair, as `docs/sql.md` states for `ON`.
 - **Tests.** `reordered_failing_joins.*`, `OwnerStatementsTest.AReorderedJoinFailsOnlyInTheRowsOfItsInputs`, `SharedRowsTest.OwnersJoinPublicRowsOnAConditionThatCanFail`.
 - **Cost.** 125 to 210 MB for the count, on those manifests. The calendar plans 3.7 GB, and the `EXISTS` 538 MB.
+- **Status of the remainder.** The stated exception that operands of `WHERE` and `ON` may fail on any row covers it. Two queries with such a product were answered, so it was not reproduced.

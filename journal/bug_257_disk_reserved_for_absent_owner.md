@@ -7,3 +7,4 @@
 - **Rejected.** Ignoring a stalled batch's share: it may have written its checkpoints, or resume at any time, and both batches would then wait on a full disk for good.
 - **Tests.** `BatchQueueTest.BatchesOfOtherOwnersLeaveAReserveOfTheDisk`.
 - **Cost.** Checkpoints can take 97.5% of the free space instead of 75%. A larger batch that does not fit beside the earlier ones still waits for their end or cancellation.
+- **Open.** A batch that exceeds the reserve still waits behind an absent owner's. `checkpoint_reservations.large_batch_behind_absent_owner` is expected to fail.

@@ -7,3 +7,4 @@
 - **Rejected.** Waiting without a limit in every case: a node that holds the memory itself would hang for good, where a failed task or a restart frees it.
 - **Tests.** `low_memory.long_memory_shortage_*`.
 - **Cost.** Such a node looks paused until the limit is raised. One that exhausts its initial limit, or the machine, can still abort after 30 s.
+- **Status of the remainder.** The recovery promise excepts one abort under low memory, and `docs/runtime.md` states it. Six batches under an initial data limit of 500 MiB caused no abort within 38 s, so it was not reproduced.

@@ -7,3 +7,5 @@
 - **Limit.** An operator that reads the string needs its value, so a large group that reaches one still fails the query.
 - **Tests.** `string_groups_removed_later.*`.
 - **Cost.** One more Boolean per group.
+- **Open.** A condition counts as reading the string even where a `CASE` skips it, as in `HAVING CASE WHEN count(*) < 30 THEN string_agg(...) LIKE ... END`. `HAVING` removes that group, so it must not fail the query.
+  `string_group_operands.size_guard_in_having` is expected to fail. Where the condition does need the string, the documented limit of 64 values per group applies.
