@@ -284,9 +284,10 @@ Relation OperatorImporter::ImportAggregate(const Json& json) {
   std::vector<ImportedAggregate> aggregates;
   for (const Json& call : json.at("expressions")) {
     std::vector<SortKey> order = is_ordered ? input.order : std::vector<SortKey>();
-    if (!order.empty() && json.at("grouping_sets").size() <= 1 && SelectsValueByOrder(call)) {
-      order = GetOrderWithinGroups(builder_.GetAnalyzer(), input, grouping.groups,
-                                   importer.ImportExpression(call.at("children").at(0)));
+    if (!order.empty() && json.at("grouping_sets").size() <= 1) {
+      order = GetOrderWithinGroups(
+          builder_.GetAnalyzer(), input, grouping.groups,
+          SelectsValueByOrder(call) ? importer.ImportExpression(call.at("children").at(0)) : nullptr);
     }
     aggregates.push_back(ImportAggregateCall(call, importer, order));
     std::ranges::copy(aggregates.back().calls, std::back_inserter(grouping.calls));
@@ -318,7 +319,9 @@ Relation OperatorImporter::ImportDistinct(const Json& json) {
   // DISTINCT ON, or DISTINCT with an ORDER BY expression that is not selected: keeps each group's first row.
   std::vector<SortKey> order;
   if (HasValue(json, "order_by")) order = importer.ImportOrder(json.at("order_by").at("orders"));
-  std::ranges::move(std::exchange(input.order, {}), std::back_inserter(order));
+  std::ranges::move(GetOrderWithinGroups(builder_.GetAnalyzer(), input, targets, nullptr),
+                    std::back_inserter(order));
+  input.order.clear();
   const PlanPtr numbered = builder_.AddRowNumber(input.plan, targets, std::move(order));
   input.plan = MakeFilter(
       numbered, MakePredicate(Function::kLessEqual,
@@ -374,7 +377,7 @@ Relation OperatorImporter::ImportWindow(const Json& json) {
     // The rows leave a window in its order. A correlated ORDER BY with a LIMIT is such a row_number().
     const Window& first = sorting_windows.front();
     const bool has_ordered_rows =
-        (!input.order.empty() && !input.is_listing_order) ||
+        !input.order.empty() ||
         (domain_width > 0 && first.calls.front().call.function == Function::kRowNumber);
     const bool has_one_order = first.partitions.size() <= domain_width &&
                                std::ranges::all_of(sorting_windows, [&](const Window& other) {

@@ -91,7 +91,8 @@ std::vector<SortKey> GetOrderWithinGroups(PlanAnalyzer& analyzer, const Relation
     return ContainsEqual(groups, expression) ||
            analyzer.IsDetermined(input.plan, GetPlainColumns(groups), GetColumns(expression));
   };
-  if (is_determined(value) || std::ranges::all_of(input.order, is_determined, &SortKey::expression))
+  if ((value != nullptr && is_determined(value)) ||
+      std::ranges::all_of(input.order, is_determined, &SortKey::expression))
     return {};
   return input.order;
 }

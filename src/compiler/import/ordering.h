@@ -27,6 +27,7 @@ PlanPtr MoveOrderKeysFirst(PlanBuilder& builder, const Relation& listing);
 // instead.
 void RankUnshareableOrder(PlanBuilder& builder, Relation& relation);
 // The order of `input`, or none if it cannot affect a call on `value` within each of `groups`.
+// `value` may be null.
 std::vector<SortKey> GetOrderWithinGroups(PlanAnalyzer& analyzer, const Relation& input,
                                           const std::vector<ExpressionPtr>& groups,
                                           const ExpressionPtr& value);

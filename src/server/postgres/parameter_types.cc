@@ -114,9 +114,20 @@ InferredType InferTypeOfUse(PublicDatabase& database, const ParameterUse& use) {
   return {SelectOverloadType(database, use), /*is_overloaded=*/true};
 }
 
-// A `numeric` may hold an integer, so it must not turn another operand of `//` into a DOUBLE.
-std::string FormatOperand(TypeOid type) {
-  return FormatPlaceholder(type == TypeOid::kNumeric ? TypeOid::kInt4 : type);
+// `token` is the use within `sql`. `placeholders` stand for all other uses.
+InferredType InferTypeOfToken(PublicDatabase& database, const std::string& sql, const SqlToken& token,
+                              std::vector<std::string> placeholders) {
+  const size_t offset = token.text.data() - sql.data();
+  const auto infer_type = [&] {
+    return InferTypeOfUse(database, {BindParameters(sql.substr(0, offset), placeholders),
+                                     BindParameters(sql.substr(offset + token.text.size()), placeholders)});
+  };
+  InferredType inferred = infer_type();
+  if (!inferred.is_overloaded || inferred.type != ParseType("DOUBLE")) return inferred;
+  // A `numeric` may hold an integer, so it must not turn another operand of `//` into a DOUBLE.
+  std::ranges::replace(placeholders, FormatPlaceholder(TypeOid::kNumeric), FormatPlaceholder(TypeOid::kInt4));
+  if (infer_type().type == kBigintType) inferred.type = kBigintType;
+  return inferred;
 }
 
 json InferRequestedTypes(const json& request) {
@@ -133,23 +144,20 @@ json InferRequestedTypes(const json& request) {
       is_open.push_back(IsStringType(declared_types[index]) && !types[index].type);
       placeholders.push_back(is_open.back()
                                  ? open_placeholder
-                                 : FormatOperand(types[index].type ? GetResultType(*types[index].type).oid
-                                                                   : declared_types[index]));
+                                 : FormatPlaceholder(types[index].type ? GetResultType(*types[index].type).oid
+                                                                       : declared_types[index]));
     }
     size_t use_count = 0;
     for (const SqlToken& token : TokenizeSql(sql)) {
       if (token.kind != SqlToken::Kind::kParameter) continue;
       const size_t index = CountParameters(token.text) - 1;
       if (!is_open.at(index) || ++use_count > kMaxInferredUseCount) continue;
-      const size_t offset = token.text.data() - sql.data();
-      const auto [type, is_overloaded] =
-          InferTypeOfUse(database, {BindParameters(sql.substr(0, offset), placeholders),
-                                    BindParameters(sql.substr(offset + token.text.size()), placeholders)});
+      const auto [type, is_overloaded] = InferTypeOfToken(database, sql, token, placeholders);
       if (!type) continue;
       types[index].is_overloaded |= is_overloaded;
       if (GetTypeRank(type) <= GetTypeRank(types[index].type)) continue;
       types[index].type = type;
-      placeholders[index] = FormatOperand(GetResultType(*type).oid);
+      placeholders[index] = FormatPlaceholder(GetResultType(*type).oid);
     }
   }
   return types;

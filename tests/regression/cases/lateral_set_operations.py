@@ -6,8 +6,7 @@ from support import ALLOW_ROWS, Federation, check_rows
 def case_empty_aggregate_in_lateral_union(federation: Federation) -> None:
     """Customer 2 has no loans, and keeps both rows of the union. DuckDB 1.5.1 drops them."""
     federation.start_nodes(
-        "CREATE TABLE loans (k INTEGER NOT NULL, amount INTEGER);"
-        "CREATE TABLE register (k INTEGER NOT NULL);",
+        "CREATE TABLE loans (k INTEGER NOT NULL, amount INTEGER);CREATE TABLE register (k INTEGER NOT NULL);",
         f'[tables.loans]\nowners = ["b", "c"]\n{ALLOW_ROWS}'
         '[tables.register]\nowners = ["a"]\nunique = [["k"]]\n',
     )
