@@ -136,22 +136,33 @@ bool ContainsAny(const ExpressionPtr& expression, const std::vector<ExpressionPt
                              [&](const ExpressionPtr& operand) { return ContainsAny(operand, calls); });
 }
 
-// FALSE where a CASE keeps `expression` from evaluating `call`. It evaluates none of `long_calls`.
+// FALSE where a CASE keeps `expression` from evaluating `call`. It evaluates none of `long_calls`, and reads
+// only `columns`.
 ExpressionPtr TestEvaluation(const ExpressionPtr& expression, const ExpressionPtr& call,
-                             const std::vector<ExpressionPtr>& long_calls) {
+                             const std::vector<ExpressionPtr>& long_calls, const ColumnSet& columns) {
   if (!ContainsAny(expression, {call})) return MakeBoolean(false);
   if (AreEqual(expression, call)) return MakeBoolean(true);
-  std::vector<ExpressionPtr> tests = expression->arguments;
-  // A CASE whose conditions cannot be evaluated here counts as a call that evaluates all its operands.
-  bool is_case = expression->kind == ExpressionKind::kCase;
-  for (size_t index = 0; is_case && index + 1 < tests.size(); index += 2)
-    is_case = !ContainsAny(tests[index], long_calls) && !ContainsCallOf(tests[index], Function::kError);
-  for (size_t index = 0; index < tests.size(); ++index) {
-    ExpressionPtr& test = tests[index];
-    const bool is_condition = is_case && index % 2 == 0 && index + 1 < tests.size();
-    test = is_condition ? SuppressErrors(test) : TestEvaluation(test, call, long_calls);
+  const std::vector<ExpressionPtr>& operands = expression->arguments;
+  std::vector<ExpressionPtr> tests;
+  std::vector<ExpressionPtr> branches;
+  for (size_t index = 0; index < operands.size(); ++index) {
+    const ExpressionPtr& operand = operands[index];
+    // Any other condition of a CASE counts as both true and false.
+    const bool is_evaluable_condition = expression->kind == ExpressionKind::kCase && index % 2 == 0 &&
+                                        index + 1 < operands.size() && ReadsOnly(operand, columns) &&
+                                        !ContainsAny(operand, long_calls) &&
+                                        !ContainsCallOf(operand, Function::kError);
+    if (is_evaluable_condition) {
+      branches.push_back(SuppressErrors(operand));
+    } else {
+      (branches.size() % 2 == 1 ? branches : tests)
+          .push_back(TestEvaluation(operand, call, long_calls, columns));
+    }
   }
-  if (is_case) return MakeCase(std::move(tests));
+  if (!branches.empty()) {
+    branches.push_back(tests.back());  // the test of ELSE
+    tests.back() = MakeCase(std::move(branches));
+  }
   return tests.size() == 1 ? tests.front() : MakePredicate(Function::kOr, tests);
 }
 
@@ -283,7 +294,7 @@ std::vector<PlanPtr> StringMeasurements::ListPlans(const PlanPtr& node) {
     if (GetMaxBytePairs(call) == kUnboundedLength) continue;
     std::vector<ExpressionPtr> tests = {MakeBoolean(false)};
     for (const ExpressionPtr& expression : GetExpressions(node->op))
-      FindOrAppend(tests, TestEvaluation(expression, call, long_calls));
+      FindOrAppend(tests, TestEvaluation(expression, call, long_calls, GetColumns(rows)));
     std::ranges::copy(MeasureBytePairs(rows, call, MakePredicate(Function::kOr, tests)),
                       std::back_inserter(plans));
   }

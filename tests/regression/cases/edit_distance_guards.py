@@ -41,3 +41,14 @@ def case_guard_that_keeps_long_text(federation: Federation) -> None:
     for condition in (f"length(s) > 100 AND {CALL} > 0", f"length(s) < 100 OR {CALL} > 0"):
         result = federation.run_approved_sql(f"SELECT count(*) FROM t WHERE {condition}", ["b"])
         check_condition(is_refusal(result, "exceeds the bound"), "the bound error", result)
+
+
+def case_guards_on_both_join_inputs(federation: Federation) -> None:
+    """A length guard on the call's input counts, although the join condition also reads the other input."""
+    load_texts(federation)
+    condition = "x.k = y.k AND length(x.s) < 100 AND damerau_levenshtein(x.s, x.u) > y.k - 10"
+    for sql in (
+        f"SELECT count(*) FROM t x WHERE EXISTS (FROM t y WHERE {condition})",
+        f"SELECT count(y.k) FROM t x LEFT JOIN t y ON {condition}",
+    ):
+        check_rows(federation.run_approved_sql(sql, ["b"]), [["9"]])
