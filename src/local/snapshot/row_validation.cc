@@ -104,9 +104,18 @@ void RowValidator::AddDeclarationChecks(size_t index) {
                        "is not this organization's value of the owner column"});
   }
   if (column.type.kind == TypeKind::kOther) {
-    checks_.push_back({index,
-                       fmt::format("TRY_CAST({} AS {}) IS DISTINCT FROM {}",
-                                   FormatStoredValue(name, column.type), column.type.name, name),
+    const std::string restored =
+        fmt::format("TRY_CAST({} AS {})", FormatStoredValue(name, column.type), column.type.name);
+    std::string violation = fmt::format("{} IS DISTINCT FROM {}", restored, name);
+    // DuckDB's comparison takes time exponential in the depth of a STRUCT. Equal sort keys make it
+    // unnecessary.
+    if (column.type.name.find("STRUCT(") != column.type.name.rfind("STRUCT(")) {
+      violation = fmt::format(
+          "CASE WHEN create_sort_key({}, 'ASC NULLS LAST') = create_sort_key({}, 'ASC NULLS LAST') "
+          "THEN false ELSE {} END",
+          restored, name, violation);
+    }
+    checks_.push_back({index, std::move(violation),
                        "cannot be stored exactly in this type; export its parts as separate columns"});
   }
   if (column.range) {

@@ -169,15 +169,30 @@ bool AreAllDatesReplaced(const DateRanges& ranges, const DatesByColumn& replaced
   });
 }
 
-// Omits the base's sources of which the replacement deletes every row.
+// Whether `request` is a replacement whose files may have rows within `ranges`.
+bool MayCorrectDates(const SnapshotRequest& request, const DateRanges& ranges) {
+  if (request.replaced_dates.empty()) return false;
+  return std::ranges::any_of(request.files, [&](const SourceFile& file) {
+    return file.row_count > 0 && std::ranges::any_of(request.replaced_dates, [&](const auto& entry) {
+             if (!ranges.contains(entry.first) || !file.date_ranges.contains(entry.first)) return true;
+             const auto [first, last] = ranges.at(entry.first);
+             const auto [file_first, file_last] = file.date_ranges.at(entry.first);
+             const auto date = entry.second.lower_bound(std::max(first, file_first));
+             return date != entry.second.end() && *date <= std::min(last, file_last);
+           });
+  });
+}
+
+// Omits the hash of a source whose rows are all deleted, unless a replacement supplies rows for its dates.
 void RecordSources(const SnapshotRequest& request, const RowHashesByFile& row_hashes, Snapshot& snapshot) {
   if (request.base) {
     snapshot.source_hashes = request.base->source_hashes;
-    for (const auto& [hash, ranges] : request.base->source_dates) {
-      if (AreAllDatesReplaced(ranges, request.replaced_dates)) {
+    snapshot.source_dates = request.base->source_dates;
+    for (const auto& [hash, ranges] : snapshot.source_dates) {
+      if (MayCorrectDates(request, ranges)) {
+        snapshot.source_hashes.insert(hash);
+      } else if (AreAllDatesReplaced(ranges, request.replaced_dates)) {
         snapshot.source_hashes.erase(hash);
-      } else {
-        snapshot.source_dates[hash] = ranges;
       }
     }
   }
