@@ -127,7 +127,7 @@ std::map<Source, GroupSize> LineageTracer::TraceLabels(const PlanPtr& input,
       std::set<Source> separated = links.ListSeparatedSources(
           scan_id, /*counts_matches=*/true,
           HasEntityKey(other_grouping) && (!IsTemporal(group->type) || !graph_.HasManyValues(label.origin) ||
-                                           CountFilteredRows(input, scan_id) > kFewValuesBound));
+                                           !HasFewSpacedTimes(input, group, label.origin)));
       // Unless a key has one row of the label's scan, it can have a threshold for each of its values.
       for (const Source& bounded : links.ListBoundedSources(label.origin)) {
         if (!AddLookupScans({bounded.origin.scan_id}).contains(scan_id)) separated.insert(bounded);

@@ -15,38 +15,73 @@ constexpr size_t kDatePartCount = 3;  // year, month and day
 struct FilteredLeaf {
   PlanPtr rows;              // a superset of those that the plan uses
   Substitution definitions;  // of the plan's outputs that depend on one of `rows` alone
+
+  bool CanEvaluate(const ExpressionPtr& expression) const {
+    const ColumnSet columns = GetColumns(expression);
+    return !columns.empty() &&
+           std::ranges::all_of(columns, [&](ColumnId column) { return definitions.contains(column); });
+  }
+
+  void DefineEquatedColumn(const ExpressionPtr& conjunct) {
+    if (!IsCallOf(conjunct, {Function::kEqual})) return;
+    for (size_t index = 0; index < 2; ++index) {
+      const ExpressionPtr& operand = conjunct->arguments[index];
+      const ExpressionPtr& value = conjunct->arguments[1 - index];
+      if (IsColumn(operand) && CanEvaluate(value))
+        definitions.emplace(operand->column, Substitute(value, definitions));
+    }
+  }
 };
 
 // Applies to the leaf `scan_id` the conjuncts in `plan` that read only that leaf. `rows` is null if `plan`
-// does not contain it.
-FilteredLeaf FilterLeaf(const PlanPtr& plan, ColumnId scan_id) {
+// does not contain it. With `derives_columns`, it also defines computed columns and those equated with them.
+FilteredLeaf FilterLeaf(const PlanPtr& plan, ColumnId scan_id, bool derives_columns = false) {
   if (plan->inputs.empty() && !plan->columns.empty() && plan->columns.front().id == scan_id)
     return {plan, MapColumnsByIndex(plan, plan)};
   FilteredLeaf leaf;
   for (const PlanPtr& input : plan->inputs) {
-    if (!leaf.rows) leaf = FilterLeaf(input, scan_id);
+    if (!leaf.rows) leaf = FilterLeaf(input, scan_id, derives_columns);
   }
   if (!leaf.rows) return leaf;
-  const auto reads_only_leaf = [&](const ExpressionPtr& expression) {
-    const ColumnSet columns = GetColumns(expression);
-    return !columns.empty() &&
-           std::ranges::all_of(columns, [&](ColumnId column) { return leaf.definitions.contains(column); });
-  };
   const auto* join = plan->GetIf<Join>();
   if (plan->GetIf<Filter>() != nullptr || (join != nullptr && join->type == JoinType::kInner)) {
     for (const ExpressionPtr& conjunct : SplitConjunction(GetExpressions(plan->op).front())) {
-      if (reads_only_leaf(conjunct))
+      if (derives_columns) leaf.DefineEquatedColumn(conjunct);
+      if (leaf.CanEvaluate(conjunct))
         leaf.rows = MakeFilter(leaf.rows, Substitute(conjunct, leaf.definitions));
     }
   } else if (plan->GetIf<Project>() != nullptr) {
     for (const auto& [column, definition] : GetDefinitions(plan)) {
-      if (IsColumn(definition) && reads_only_leaf(definition))
+      if ((derives_columns || IsColumn(definition)) && leaf.CanEvaluate(definition))
         leaf.definitions[column] = Substitute(definition, leaf.definitions);
     }
   } else if (join == nullptr) {
     leaf.definitions.clear();
   }
   return leaf;
+}
+
+PlanPtr SelectDistinctValues(const PlanPtr& rows, std::vector<ExpressionPtr> expressions) {
+  ColumnId last_id = std::ranges::max(GetColumnIds(rows->columns));
+  std::vector<PlanColumn> columns;
+  columns.reserve(expressions.size());
+  for (const ExpressionPtr& expression : expressions) columns.push_back({++last_id, expression->type});
+  return MakeNode(Aggregate{.groups = std::move(expressions)}, {rows}, std::move(columns));
+}
+
+// The values of `times`, which has one column, that another follows within fewer than kMinDaysPerBucket days.
+PlanPtr SelectCloseTimes(const PlanPtr& times) {
+  ColumnId next_id = times->columns.front().id + 1;
+  const PlanPtr successors = CopyWithFreshIds(times, next_id);
+  const ExpressionPtr time = MakeColumn(times->columns.front());
+  const ExpressionPtr successor = MakeColumn(successors->columns.front());
+  const SqlType date_type = ParseType("DATE");
+  const ExpressionPtr distance = MakeFunction(
+      Function::kSubtract, {MakeCast(successor, date_type), MakeCast(time, date_type)}, kBigintType);
+  const ExpressionPtr min_distance = MakeConstant(BigInt(kMinDaysPerBucket), kBigintType);
+  return MakeJoin(JoinType::kSemi, times, successors,
+                  MakeConjunction({MakePredicate(Function::kLess, {time, successor}),
+                                   MakePredicate(Function::kLess, {distance, min_distance})}));
 }
 
 double MultiplyLargestCounts(const std::set<double>& counts, size_t factor_count) {
@@ -77,6 +112,38 @@ double LineageTracer::CountFilteredRows(const PlanPtr& input, ColumnId scan_id) 
   const PlanPtr rows = FilterLeaf(input, scan_id).rows;
   if (!rows || rows->inputs.empty()) return row_count;
   return std::clamp(static_cast<double>(options_.count_plan_rows(rows)), 1.0, row_count);
+}
+
+bool LineageTracer::HasFewSpacedTimes(const PlanPtr& input, const ExpressionPtr& group,
+                                      const Origin& label) const {
+  if (CountFilteredRows(input, label.scan_id) > kFewValuesBound) return false;
+  const FilteredLeaf leaf = FilterLeaf(input, label.scan_id, /*derives_columns=*/true);
+  if (!leaf.rows) return false;
+  ExpressionPtr time;
+  if (leaf.CanEvaluate(group)) {
+    time = Substitute(group, leaf.definitions);
+  } else {
+    size_t index = label.column.column;
+    if (const auto* scan = ListNodes(leaf.rows).front()->GetIf<Scan>())
+      index =
+          static_cast<size_t>(std::ranges::find(scan->column_indexes, index) - scan->column_indexes.begin());
+    time = MakeColumn(leaf.rows->columns.at(index));
+  }
+  // One close pair is a comparison with the previous day.
+  return IsTemporal(time->type) &&
+         options_.count_plan_rows(SelectCloseTimes(SelectDistinctValues(leaf.rows, {time}))) <= 1;
+}
+
+double LineageTracer::CountDerivedGroups(const PlanPtr& input, const std::vector<ExpressionPtr>& groups,
+                                         ColumnId scan_id) const {
+  const FilteredLeaf leaf = FilterLeaf(input, scan_id, /*derives_columns=*/true);
+  std::vector<ExpressionPtr> expressions;
+  for (const ExpressionPtr& group : groups) {
+    if (leaf.CanEvaluate(group)) expressions.push_back(Substitute(group, leaf.definitions));
+  }
+  if (expressions.size() < 2) return 1;
+  const uint64_t count = options_.count_plan_rows(SelectDistinctValues(leaf.rows, std::move(expressions)));
+  return count == UINT64_MAX ? 1 : static_cast<double>(count);
 }
 
 std::map<ColumnId, ScanLabels> LineageTracer::ListScanLabels(const PlanPtr& input,
@@ -152,7 +219,15 @@ bool LineageTracer::SeparatesDays(ColumnId scan_id, const ScanLabels& labels, bo
 void LineageTracer::AddLabelClasses(const PlanPtr& input, const std::vector<ExpressionPtr>& groups,
                                     bool has_key, GroupingShape& shape) {
   for (const auto& [scan_id, labels] : ListScanLabels(input, groups)) {
-    if (labels.CanIdentifyDays(has_key) && SeparatesDays(scan_id, labels, has_key))
+    ScanLabels date_parts = labels;
+    const double derived_count = labels.has_known_rows && labels.row_count > kFewValuesBound
+                                     ? CountDerivedGroups(input, groups, scan_id)
+                                     : 0;
+    if (derived_count > labels.combination_count) {
+      date_parts.combination_count = derived_count;
+      date_parts.has_many_values = false;  // TraceLabels does not count the buckets
+    }
+    if (date_parts.CanIdentifyDays(has_key) && SeparatesDays(scan_id, date_parts, has_key))
       shape.class_count *= kAssumedDayCount * kFewValuesBound;
     double class_count = 1;
     for (const auto& [source, resolution] : links_.ListMatchedSources(scan_id, has_key)) {

@@ -181,6 +181,13 @@ class LineageTracer {
 
   // A bound on the rows of the scan `scan_id` that pass the conditions of `input` on that scan alone.
   double CountFilteredRows(const PlanPtr& input, ColumnId scan_id) const;
+  // Whether those conditions leave few values of the time `group`, which reads `label`, at least a bucket
+  // apart.
+  bool HasFewSpacedTimes(const PlanPtr& input, const ExpressionPtr& group, const Origin& label) const;
+  // The combinations of those `groups` that a row of the scan `scan_id` determines, also through an equality.
+  // 1 unless there are several such groups and the compiler can evaluate them.
+  double CountDerivedGroups(const PlanPtr& input, const std::vector<ExpressionPtr>& groups,
+                            ColumnId scan_id) const;
   // By scan ID.
   std::map<ColumnId, ScanLabels> ListScanLabels(const PlanPtr& input,
                                                 const std::vector<ExpressionPtr>& groups);

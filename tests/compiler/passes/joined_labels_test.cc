@@ -88,6 +88,29 @@ TEST(JoinedLabelsTest, ACalendarCountsWithItsFilteredRows) {
                  rows + "GROUP BY day"));
 }
 
+TEST(JoinedLabelsTest, CountsLabelsTogetherWithDateBuckets) {
+  const std::string sql = "SELECT sum(outstanding_amount) FROM loans JOIN " + MakeCalendar() +
+                          " ON day = origination_date GROUP BY ";
+  for (const char* groups : {"date_trunc('month', origination_date), d", "y, m, day(origination_date)",
+                             "year(day), month(origination_date), d"})
+    ExpectRefusal(sql + groups);
+  for (const char* groups :
+       {"date_trunc('month', origination_date), y, m", "date_trunc('week', day), m", "year(day), d"})
+    EXPECT_NO_THROW(CheckQuery(sql + groups)) << groups;
+}
+
+TEST(JoinedLabelsTest, RefusesCloseThresholdsPerKey) {
+  const auto make_sql = [](const char* condition) {
+    return fmt::format(
+        "SELECT sum(outstanding_amount) FROM loans JOIN {} ON origination_date <= day WHERE {} "
+        "GROUP BY counterparty_id, day",
+        MakeCalendar(), condition);
+  };
+  for (const char* condition : {"m = 3", "y = 2024 AND d % 2 = 0"}) ExpectRefusal(make_sql(condition));
+  for (const char* condition : {"d % 7 = 0", "y = 2024 AND m = 3 AND d < 3"})
+    EXPECT_NO_THROW(CheckQuery(make_sql(condition))) << condition;
+}
+
 TEST(JoinedLabelsTest, RefusesAQuantileThatASeriesMoves) {
   ExpectRefusal(
       "SELECT median(x) FROM (SELECT counterparty_id, k, outstanding_amount AS x FROM loans, range(10) t(k) "
