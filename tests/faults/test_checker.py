@@ -113,9 +113,9 @@ def test_losing_every_copy_of_the_log_is_a_lost_acceptance(executable, tmp_path)
     ],
 )
 def test_changed_status_is_detected(events, edit, kind):
-    for organization in ORGANIZATIONS[1:]:  # so that the office's list is the last word
-        events.remove(status := find_last_event(events, "status", organization))
-        events.insert(0, status)
+    # The checker judges a batch by its last observation, and the organizations poll concurrently.
+    events.remove(status := find_last_event(events, "status"))
+    events.append(status)
     edit_final_batch(events, edit)
     assert kind in find_violation_kinds(events)
 
