@@ -331,12 +331,13 @@ DeliveryRecord PrepareDelivery(const ImportContext& import_context,
 }
 
 // The client has resolved names with its own federation file, or under a policy that has since been replaced.
+// New trailing columns change none of its indexes.
 void CheckClientSchema(const CoordinatorContext& context, const std::vector<SnapshotImport>& requests) {
   for (const auto& [name, table] : context.federation.tables) {
     const auto request = std::ranges::find(requests, name, &SnapshotImport::table);
     if (request == requests.end()
             ? !requests.front().covers_all_tables || !CanPublish(table, context.organization)
-            : request->table_layout == DescribeTableLayout(table))
+            : !request->table_layout.empty() && DescribeTableLayout(table).starts_with(request->table_layout))
       continue;
     throw UserError(
         fmt::format("the client's federation file or schema differs from the coordinator's in table {}; copy "
