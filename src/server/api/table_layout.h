@@ -8,6 +8,7 @@
 namespace tercet {
 
 // A text that is equal for two tables if their columns' names and types, and their keys, are.
-std::string DescribeTableLayout(const TableDefinition& table);
+// With `allows_new_columns`, the text is a prefix of that of a table with more trailing columns.
+std::string DescribeTableLayout(const TableDefinition& table, bool allows_new_columns = false);
 
 }  // namespace tercet

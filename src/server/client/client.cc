@@ -152,7 +152,10 @@ std::vector<AddedSnapshot> Client::AddSnapshots(const std::vector<AddSnapshotReq
         GetTableToPublish(state_->GetFederation(), request.table, state_->coordinator.organization);
     imports.push_back({request, EncodeHex(GenerateRandomBytes(16)), {}, MakePinnedManifest(table, request)});
     imports.back().table = table.name;
-    imports.back().table_layout = DescribeTableLayout(table);
+    // The pinned manifest would not cover a new column.
+    const bool pins_columns =
+        request.min_string_length > 0 || request.hides_few_values || request.hides_small_totals;
+    imports.back().table_layout = DescribeTableLayout(table, /*allows_new_columns=*/!pins_columns);
   }
   SnapshotDelivery delivery(state_->transport, state_->coordinator, std::move(imports), state_->timeout,
                             start_time);

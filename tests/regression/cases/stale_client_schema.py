@@ -3,7 +3,7 @@
 import shutil
 
 import operations
-from support import Federation, check_rows, check_success, is_refusal
+from support import Federation, check_condition, check_rows, check_success, is_refusal
 
 OLD_SCHEMA = "CREATE TABLE t (trade_date DATE, amount INTEGER);"
 NEW_SCHEMA = "CREATE TABLE t (booking_date DATE, trade_date DATE, amount INTEGER);"
@@ -42,3 +42,25 @@ def check_replacement(federation: Federation, updates_client: bool) -> None:
 def case_replace_with_outdated_client_schema(federation: Federation) -> None:
     """`--replace` from a user with the previous schema file deletes by the named column, or is refused."""
     check_replacement(federation, updates_client=False)
+
+
+def case_hidden_values_with_outdated_client_schema(federation: Federation) -> None:
+    """A user whose schema lacks a trailing column can deliver, but cannot hide that column's few values."""
+    with operations.deploy(federation, ["b"]) as deployment:
+        for schema in (OLD_SCHEMA, OLD_SCHEMA.replace(");", ", booking_date DATE);")):
+            copy_user_files(federation)
+            for name in deployment.organizations:
+                federation.write_file(f"{name}/schema.sql", schema)
+            deployment.restart_nodes()
+            deployment.check_health("b")
+        command = [
+            "snapshot",
+            "add",
+            "t",
+            federation.write_file("t.csv", ROWS),
+            "--config",
+            "client/user.toml",
+        ]
+        result = federation.run_command(*command, "--hide-few-values")
+        check_condition(is_refusal(result, "schema differs"), "a refusal", result)
+        check_success(federation.run_command(*command), "`snapshot add`")
