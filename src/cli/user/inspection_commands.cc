@@ -2,7 +2,9 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <chrono>
 #include <iostream>
+#include <thread>
 
 #include "cli/commands.h"
 #include "cli/user/client_options.h"
@@ -103,10 +105,27 @@ void FilterReport(Client& client, const InspectionOptions& options, AuditReport&
                 [&](const MissingLedger& ledger) { return ledger.last_log_index < first_log_index; });
 }
 
+// Retries for --timeout while the report needs the ledger of an unreachable worker, which may be starting.
+AuditReport CollectAuditReport(const InspectionOptions& options) {
+  constexpr std::chrono::seconds kRetryInterval{1};
+  ClientOptions client_options = options.client;
+  const auto deadline =
+      std::chrono::steady_clock::now() + std::chrono::seconds(options.client.timeout_seconds);
+  while (true) {
+    const std::unique_ptr<Client> client = client_options.MakeClient();
+    AuditReport report = client->Audit();
+    if (!options.batch_id.empty() || options.first_log_index != 0) FilterReport(*client, options, report);
+    const auto remaining_time = std::chrono::floor<std::chrono::seconds>(
+        deadline - std::chrono::steady_clock::now() - kRetryInterval);
+    if (std::ranges::all_of(report.missing_ledgers, &MissingLedger::is_lost) || remaining_time.count() < 1)
+      return report;
+    client_options.timeout_seconds = static_cast<int>(remaining_time.count());
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
 void RunAudit(const InspectionOptions& options) {
-  const std::unique_ptr<Client> client = options.client.MakeClient();
-  AuditReport report = client->Audit();
-  if (!options.batch_id.empty() || options.first_log_index != 0) FilterReport(*client, options, report);
+  const AuditReport report = CollectAuditReport(options);
   if (options.format == "json") {
     std::cout << FormatJson(report);
   } else {
