@@ -6,8 +6,9 @@
 
 **Fix.** The check evaluates the filters of a small public table (`label_counts.cc`), and bounds the matches by a public table's rows or distinct counts. Beside a join by date, a power, an exponential or a magnitude of a product is exempt like rounding.
 
-Still refused: a balance such as `greatest(amount - 10 * (day - opened), 0)`, or a running total per key, per `day` of a filtered calendar that is private or has over 4,096 rows. The compiler cannot tell `is_month_end` from `is_business_day` there, and daily results give rows away. Grouping by the month runs.
+A private calendar, or one of over 4,096 rows, counts with the conditions on its day: under `day = last_day(day)` or `day(day) = 1`, a group per day is one per month (`FindEquivalentPeriod`).
+A flag stays refused there for a balance such as `greatest(amount - 10 * (day - opened), 0)` or a running total per key. The compiler cannot tell `is_month_end` from `is_business_day`, and daily results give rows away.
 
-**Tests.** `calendar_reports.*`, `ACalendarCountsWithItsFilteredRows`.
+**Tests.** `calendar_reports.*`, `ACalendarCountsWithItsFilteredRows`, `AcceptsSpacedDaysPerKey`.
 
 **Cost.** One cached DuckDB query per filtered public table at compile time; not measured.

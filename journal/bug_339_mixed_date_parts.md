@@ -4,10 +4,10 @@
 
 **Cause.** The test for single days counted the labels without the buckets.
 
-**Fix.** `CountDerivedGroups` evaluates on a small public calendar all groups that its row determines, also through an inner join's equality.
+**Fix.** `NamesSingleDays` judges all groups that read one hidden date or its calendars together. It evaluates them on a calendar whose rows the compiler has. Otherwise it compares the shortest period with the number of parts, which needs only the groups' sources.
+That covers private and large calendars, several calendars, outer joins, and a calendar below an aggregate, a window or a union, which a first fix by evaluation alone did not.
 
-**Not covered.** A private calendar, one of over 4,096 rows, buckets of the hidden date under an outer join, and a calendar below an aggregate or a window. They count by their labels alone, as in bug 304.
+**Tests.** `mixed_date_parts.*`, `CountsLabelsTogetherWithDateBuckets`, `RefusesLabelsThatDivideABucket`.
 
-**Tests.** `mixed_date_parts.*`, `CountsLabelsTogetherWithDateBuckets`.
-
-**Cost.** One DuckDB query per calendar and grouping at compile time; not measured. No report of `examples/` or `tests/workloads/` is newly refused.
+**Cost.** A few cached DuckDB queries per calendar and grouping at compile time. A month and a label that can have over seven values are refused if the label's table is private or large and is joined by that date, also beside a join by a key.
+No report of `examples/` or `tests/workloads/` is newly refused.

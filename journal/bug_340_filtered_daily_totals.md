@@ -1,13 +1,13 @@
 # Bug 340: daily running totals per key passed over a filtered calendar
 
-**Found by** an independent test of the fix of bug 307, by a model. **Partly fixed.** Each step of a total gave one day's loans of one customer.
+**Found by** an independent test of the fix of bug 307, by a model. Each step of a total gave one day's loans of one customer.
 
-**Cause.** That fix accepted up to 256 filtered days as thresholds, whatever their spacing.
+**Cause.** At most 256 days counted as a bucket, whatever their spacing: by a calendar's filtered rows since that fix, and by the bounds of a condition before it. A day has many rows of a table, but not of one key.
 
-**Fix.** `HasFewSpacedTimes` requires them to be 4 days apart, except for one pair.
+**Fix.** Beside a key, the days must be 4 days apart, except for one pair (`date_tracing.cc`). The check evaluates known rows, and otherwise the days that the column's bounds and conditions admit (`date_conditions.cc`).
+The same rule covers an equality with the calendar, a short series, and the hidden date itself.
 
-**Open.** The tester's own query passes for another reason, as it did before that fix: `BETWEEN` bounds the day to 248 values, as any condition on the day itself can, and at most 256 results by public bounds count as a bucket. A refusal would end daily reports that the manual allows.
+**Tests.** `filtered_daily_totals.*`, `RefusesCloseThresholdsPerKey`, `RefusesFewConsecutiveDaysPerKey`, `AcceptsSpacedDaysPerKey`.
 
-**Tests.** `filtered_daily_totals.*`, `RefusesCloseThresholdsPerKey`. `filtered_daily_totals.eight_months_of_days` is expected to fail.
-
-**Cost.** One DuckDB query per filtered calendar at compile time; not measured. No report of `examples/` or `tests/workloads/` is newly refused.
+**Cost.** Reports per key and day of a date with over 256 values need that date in `keys`. So do those per key and day of a small private table, such as one of reporting dates, whose manifest does not show their spacing; grouping by the month runs.
+No report of `examples/` or `tests/workloads/` is newly refused.

@@ -104,9 +104,26 @@ uint64_t BoundCombinations(const Catalog& catalog, const std::string& table,
                            const std::set<size_t>& columns) {
   const auto rows = catalog.public_rows.find(table);
   if (rows != catalog.public_rows.end()) return CountRowsByValues(rows->second, columns).size();
-  const uint64_t row_count = BoundTableRows(catalog, table);
-  return columns.size() == 1 ? CountPublicValues(catalog, {table, *columns.begin()}).value_or(row_count)
-                             : row_count;
+  const auto manifests = catalog.manifests.find(table);
+  if (manifests == catalog.manifests.end() || catalog.public_statistics.contains(table)) {
+    const uint64_t row_count = BoundTableRows(catalog, table);
+    return columns.size() == 1 ? CountPublicValues(catalog, {table, *columns.begin()}).value_or(row_count)
+                               : row_count;
+  }
+  const std::vector<std::vector<size_t>>& keys = catalog.federation.tables.at(table).keys;
+  uint64_t total = 0;
+  for (const auto& [owner, manifest] : manifests->second) {
+    uint64_t bound = manifest.row_bound;
+    if (columns.size() == 1 && manifest.columns.at(*columns.begin()).has_few_values)
+      bound = std::min(bound, kFewValuesBound);
+    for (size_t index = 0; index < keys.size(); ++index) {
+      if (std::ranges::includes(std::set(keys[index].begin(), keys[index].end()), columns))
+        bound = std::min(bound, manifest.key_bounds.at(index));
+    }
+    // As in HasFewValues, few values at each owner count as few values.
+    total = std::max(total, bound) <= kFewValuesBound ? std::max(total, bound) : total + bound;
+  }
+  return total;
 }
 
 uint64_t BoundMatches(const Catalog& catalog, const std::string& table, const std::set<size_t>& columns) {

@@ -21,13 +21,10 @@ GroupingShape LineageTracer::DescribeGrouping(const PlanPtr& input, const std::v
     shape.key_count = std::max<size_t>({shape.key_count, keys.size(), 1});
   }
   // A date that repeats across all keys need not do so within one.
-  const auto is_key = [&](const Source& source) {
-    return graph_.CanNameEntity(source.origin) && graph_.HasManyValues(source.origin);
-  };
   const auto is_repeated_date = [&](const Source& source) {
     return source.origin.IsTableColumn() && options_.is_repeated_date(source.origin.column);
   };
-  if (std::ranges::any_of(grouping, is_key) &&
+  if (HasManyValuedKey(grouping) &&
       std::ranges::any_of(graph_.AddEqualSources(grouping, /*requires_many_values=*/false), is_repeated_date))
     shape.class_count = kAssumedDayCount;
   std::set<Origin> row_numbers;
@@ -52,7 +49,7 @@ GroupingShape LineageTracer::DescribeGrouping(const PlanPtr& input, const std::v
   }
   // Tiles within tiles are the digits of a row number.
   shape.is_arbitrary_split |= row_numbers.size() > 1 && shape.row_number_class_count > kFewValuesBound;
-  AddLabelClasses(input, groups, std::ranges::any_of(grouping, is_key), shape);
+  AddLabelClasses(input, groups, HasManyValuedKey(grouping), shape);
   return shape;
 }
 
@@ -199,7 +196,8 @@ bool LineageTracer::NumbersAllRows(const Origin& number, std::set<Source> groupi
                                numbered_partitions_[number]);
 }
 
-IdentifiedScans LineageTracer::IdentifyScans(const PlanPtr& input, const std::vector<ExpressionPtr>& groups) {
+IdentifiedScans LineageTracer::IdentifyScans(const PlanPtr& input, std::vector<ExpressionPtr> groups) {
+  groups = ReplaceDaysByPeriods(input, std::move(groups));
   Sources group_sources;
   for (const ExpressionPtr& group : groups) {
     MergeSources(group_sources, ExpandSummaries(input, group));
@@ -209,6 +207,10 @@ IdentifiedScans LineageTracer::IdentifyScans(const PlanPtr& input, const std::ve
   std::set<Source> grouping = ListExactSources(group_sources);
   std::map<Source, GroupSize> labeled_sources = TraceLabels(input, groups, grouping);
   TraceDigitLabels(input, groups, grouping);
+  for (const Source& date : ListSeparatedDates(input, groups, grouping)) {
+    grouping.insert(date);
+    separated_dates_.insert(date.origin.column);
+  }
   IdentifiedScans scans{.grouped = graph_.ListScansWithUniqueKey(grouping, /*requires_many_values=*/false),
                         .causes = graph_.ListProtectedSources(grouping),
                         .group_size = EstimateGroupSize(DescribeGrouping(input, groups, grouping)),
@@ -304,6 +306,12 @@ GroupSize LineageTracer::EstimateJoinedGroupSize(const IdentifiedScans& scans, c
 bool LineageTracer::HasEntityKey(const std::set<Source>& grouping) const {
   return std::ranges::any_of(graph_.AddEqualSources(grouping, /*requires_many_values=*/false),
                              [&](const Source& source) { return graph_.CanNameEntity(source.origin); });
+}
+
+bool LineageTracer::HasManyValuedKey(const std::set<Source>& grouping) const {
+  return std::ranges::any_of(grouping, [&](const Source& source) {
+    return graph_.CanNameEntity(source.origin) && graph_.HasManyValues(source.origin);
+  });
 }
 
 TracedGroup LineageTracer::DescribeGroup(const PlanPtr& input, const ExpressionPtr& group) {

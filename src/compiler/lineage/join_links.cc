@@ -8,8 +8,8 @@
 
 namespace tercet::lineage {
 
-void JoinLinks::RecordTest(const Sources& operands, bool is_inequality) {
-  Link link{.is_inequality = is_inequality};
+void JoinLinks::RecordTest(const Sources& operands, bool is_inequality, ExpressionPtr test) {
+  Link link{.is_inequality = is_inequality, .test = std::move(test)};
   for (const auto& [source, resolution] : operands) {
     if (source.use == SourceUse::kRowSelector || source.origin.is_summary) continue;
     link.operands[source] = resolution;
@@ -173,6 +173,14 @@ std::set<Source> JoinLinks::ListSourcesWithThresholds() const {
     });
   }
   return compared;
+}
+
+std::vector<const JoinLinks::Link*> JoinLinks::ListLinks(ColumnId scan_id) const {
+  std::vector<const Link*> links;
+  for (const Link& link : links_) {
+    if (link.scans.contains(scan_id)) links.push_back(&link);
+  }
+  return links;
 }
 
 std::set<Origin> JoinLinks::ListTestedOrigins(const Origin& origin) const {

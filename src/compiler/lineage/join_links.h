@@ -15,11 +15,18 @@ namespace tercet::lineage {
 
 class JoinLinks {
  public:
+  struct Link {
+    Sources operands;  // without selectors
+    std::set<ColumnId> scans;
+    bool is_inequality = false;
+    ExpressionPtr test;  // null if a group or an order relates the operands
+  };
+
   // `graph` must outlive the links.
   explicit JoinLinks(const SourceGraph& graph) : graph_(graph) {}
 
   // `operands` are the sources of the arguments of one test, such as a comparison or LIKE.
-  void RecordTest(const Sources& operands, bool is_inequality);
+  void RecordTest(const Sources& operands, bool is_inequality, ExpressionPtr test = nullptr);
   // `operands` are the sources of a function that is not linear, such as least(amount, k). Its sums for
   // adjacent values of k differ by the rows between them, as under an inequality.
   void RecordNonlinearCall(const Sources& operands, bool is_rounding);
@@ -46,15 +53,12 @@ class JoinLinks {
   // If an inequality relates the rows of one of `scans` to those of another scan, so that an aggregate of the
   // matches can number them: the columns with many values within which it does.
   std::optional<std::set<Source>> FindRankPartition(const std::set<ColumnId>& scans) const;
+  // The links that read the scan `scan_id`. Recording another one invalidates the pointers.
+  std::vector<const Link*> ListLinks(ColumnId scan_id) const;
   // The origins that a test across scans reads together with `origin`.
   std::set<Origin> ListTestedOrigins(const Origin& origin) const;
 
  private:
-  struct Link {
-    Sources operands;  // without selectors
-    std::set<ColumnId> scans;
-    bool is_inequality = false;
-  };
   struct NonlinearCall {
     std::set<Source> values;      // protected
     std::set<Origin> thresholds;  // releasable

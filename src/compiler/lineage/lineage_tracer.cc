@@ -116,10 +116,21 @@ void LineageTracer::ClassifyOutputs(const PlanPtr& plan) {
   if (plan->GetIf<Project>() != nullptr || plan->GetIf<Aggregate>() != nullptr) {
     for (const auto& [column, definition] : GetDefinitions(plan)) {
       if (Intersects(GetColumns(definition), united_constants_)) united_constants_.insert(column);
+      window_keys_[column] = ListWindowKeys(definition);
     }
   }
-  if (plan->GetIf<Union>() != nullptr && ListScannedColumns(plan).empty())
-    united_constants_.merge(GetColumns(plan));
+  if (plan->GetIf<Union>() == nullptr) return;
+  if (ListScannedColumns(plan).empty()) united_constants_.merge(GetColumns(plan));
+  for (const PlanPtr& input : plan->inputs) {
+    for (const auto& [column, definition] : MapColumnsByIndex(plan, input))
+      MergeSources(window_keys_[column], ListWindowKeys(definition));
+  }
+}
+
+Sources LineageTracer::ListWindowKeys(const ExpressionPtr& expression) {
+  Sources keys;
+  for (const ColumnId column : GetColumns(expression)) MergeSources(keys, window_keys_[column]);
+  return keys;
 }
 
 void LineageTracer::TraceLeaf(const PlanPtr& plan) {
@@ -133,6 +144,7 @@ void LineageTracer::TraceLeaf(const PlanPtr& plan) {
     const auto& [id, type] = plan->columns[index];
     sources_[id] = {{{kRowValue, origin}, Resolution(type)}};
     Leaf& leaf = leaves_[origin.scan_id];
+    leaf.plan = plan;
     leaf.columns.insert({kRowValue, origin});
     leaf.row_count = static_cast<double>(std::max<uint64_t>(
         1, scan == nullptr ? plan->GetIf<Values>()->rows.size() : options_.count_rows(scan->table)));
@@ -189,7 +201,7 @@ Sources LineageTracer::TraceValue(const ExpressionPtr& expression) {
       IsCallOf(expression, {Function::kAnd, Function::kOr, Function::kNot, Function::kCoalesce,
                             Function::kIsNull, Function::kIsNotNull});
   if (expression->type == kBooleanType && !is_connective)
-    links_.RecordTest(TraceValues(arguments), IsOrderComparison(expression));
+    links_.RecordTest(TraceValues(arguments), IsOrderComparison(expression), expression);
   if (expression->type != kBooleanType && !is_connective) RecordNonlinearCall(expression);
   Sources sources;
   for (size_t index = 0; index < arguments.size(); ++index) {

@@ -8,6 +8,7 @@
 
 #include "compiler/lineage/group_size.h"
 #include "compiler/lineage/join_links.h"
+#include "compiler/lineage/joined_calendar.h"
 #include "compiler/lineage/source_graph.h"
 #include "plan/plan_rewriting.h"
 
@@ -17,9 +18,6 @@ namespace tercet::lineage {
 bool PicksValue(const AggregateCall& call);
 // Whether a limit leaves `plan` at most kMaxExposedRowCount rows.
 bool KeepsVeryFewRows(const PlanPtr& plan);
-
-// The values that a date with many values is assumed to have.
-inline constexpr double kAssumedDayCount = 4096;
 
 // The grouping expressions that read one releasable scan.
 struct ScanLabels {
@@ -32,10 +30,17 @@ struct ScanLabels {
   bool has_unknown_count = false;  // an expression reads a private column without a small domain
   bool has_many_values = false;    // one of `columns` has
 
-  // Of a calendar: whether the labels can together name single days.
-  bool CanIdentifyDays(bool has_key) const;
   // Of a calendar: the combinations within kAssumedDayCount days.
   double EstimatePeriodCount() const;
+};
+
+// The grouping expressions that read one hidden date, or a calendar that is joined to it.
+struct DateGroups {
+  std::vector<ExpressionPtr> groups;
+  double result_count = 1;                       // of all `groups` together, at most
+  Resolution resolution;                         // of the buckets and low-order parts
+  bool has_exact_date = false;                   // one of `groups` is an exact function of the date alone
+  std::map<ColumnId, JoinedCalendar> calendars;  // by scan ID
 };
 
 struct TracedGroup {
@@ -93,19 +98,22 @@ class LineageTracer {
   std::set<OutputSource> ListOutputSources(const PlanColumn& column, const Sources& all_sources);
   Sources TraceColumns(const PlanPtr& plan);
   std::map<ColumnReference, Selectivity> ListSelectedColumns();
+  const std::set<ColumnReference>& GetSeparatedDates() const { return separated_dates_; }
 
  private:
   struct Leaf {
     std::set<Source> columns;
     double row_count = 0;  // at most
+    PlanPtr plan;
   };
 
   // lineage_tracer.cc
 
   // Each row of `plan` stands for one group of each of its inputs.
   void InheritRowGroups(const PlanPtr& plan);
-  // Adds the outputs of `plan` to `hidden_results_` and `united_constants_`.
+  // Adds the outputs of `plan` to `hidden_results_`, `united_constants_` and `window_keys_`.
   void ClassifyOutputs(const PlanPtr& plan);
+  Sources ListWindowKeys(const ExpressionPtr& expression);
   void TraceLeaf(const PlanPtr& plan);
   // The recipient may know an identifier, and divide by it.
   Factor DescribeHiddenFactor(const Origin& origin, const SqlType& type) const;
@@ -163,7 +171,7 @@ class LineageTracer {
                      const Resolution& resolution) const;
   // Whether the row number `number` and the other sources of `grouping` can tell all rows apart.
   bool NumbersAllRows(const Origin& number, std::set<Source> grouping);
-  IdentifiedScans IdentifyScans(const PlanPtr& input, const std::vector<ExpressionPtr>& groups);
+  IdentifiedScans IdentifyScans(const PlanPtr& input, std::vector<ExpressionPtr> groups);
   // The scans of which `call` reads one row, because conditions fix their unique key.
   std::set<ColumnId> ListSingleRowScans(const AggregateCall& call, std::set<Source> grouping);
   // Whether conditions, groups and the operands of `call` can confine a group to a few rows of the scan of
@@ -172,6 +180,7 @@ class LineageTracer {
   // How many rows of the scan of `value` remain per value of another scan's grouping column.
   GroupSize EstimateJoinedGroupSize(const IdentifiedScans& scans, const Origin& value) const;
   bool HasEntityKey(const std::set<Source>& grouping) const;
+  bool HasManyValuedKey(const std::set<Source>& grouping) const;
   TracedGroup DescribeGroup(const PlanPtr& input, const ExpressionPtr& group);
   bool HasHiddenCause(const IdentifiedScans& scans) const;
   // An exact function of a protected column is a bucket if it has few results.
@@ -184,15 +193,9 @@ class LineageTracer {
   // Whether those conditions leave few values of the time `group`, which reads `label`, at least a bucket
   // apart.
   bool HasFewSpacedTimes(const PlanPtr& input, const ExpressionPtr& group, const Origin& label) const;
-  // The combinations of those `groups` that a row of the scan `scan_id` determines, also through an equality.
-  // 1 unless there are several such groups and the compiler can evaluate them.
-  double CountDerivedGroups(const PlanPtr& input, const std::vector<ExpressionPtr>& groups,
-                            ColumnId scan_id) const;
   // By scan ID.
   std::map<ColumnId, ScanLabels> ListScanLabels(const PlanPtr& input,
                                                 const std::vector<ExpressionPtr>& groups);
-  // Whether the scan `scan_id` is linked, like a calendar, to a time whose single days the groups must hide.
-  bool SeparatesDays(ColumnId scan_id, const ScanLabels& labels, bool has_key) const;
   // Counts the labels that a join matches with protected columns like buckets of those columns.
   void AddLabelClasses(const PlanPtr& input, const std::vector<ExpressionPtr>& groups, bool has_key,
                        GroupingShape& shape);
@@ -201,6 +204,30 @@ class LineageTracer {
   double CountUnitedSeriesValues(const IdentifiedScans& scans) const;
   // Whether the filters in `input` leave few combinations of the releasable rows that nonlinear calls read.
   bool HasFewNonlinearOperands(const PlanPtr& input) const;
+
+  // date_tracing.cc
+
+  // Replaces each of `groups` that is a calendar's day by its FindEquivalentPeriod, if it has one.
+  std::vector<ExpressionPtr> ReplaceDaysByPeriods(const PlanPtr& input, std::vector<ExpressionPtr> groups);
+  // Whether the exact value of the hidden `date` chooses the rows of the releasable scan `scan_id`.
+  bool IsCalendar(ColumnId scan_id, const Source& date, bool has_key) const;
+  // The columns of scans whose values in one row of `input` can decide `group`.
+  Sources TraceDateOperands(const PlanPtr& input, const ExpressionPtr& group);
+  // A bound on the values of the scan column `origin`.
+  double CountColumnValues(const Origin& origin) const;
+  // Whether `groups` are releasable, and each is a bucket or has few values, as the month of a calendar has.
+  bool AreLabelGroups(const Sources& groups) const;
+  // A label of a releasable scan other than `calendar_scans` stands for the buckets and the few-valued
+  // columns that the scan is joined by. Adds those to `operands`.
+  void AddLookupOperands(Sources& operands, const std::set<ColumnId>& calendar_scans) const;
+  DateGroups CollectDateGroups(const PlanPtr& input, const std::vector<ExpressionPtr>& groups,
+                               const Source& date, bool has_key);
+  // With `is_per_key`, even a few days count unless they are a bucket apart.
+  bool NamesSingleDays(const PlanPtr& input, const DateGroups& date_groups, const Source& date,
+                       bool is_per_key);
+  // The hidden dates whose single days `groups` can name, although they are not among `grouping`.
+  std::set<Source> ListSeparatedDates(const PlanPtr& input, const std::vector<ExpressionPtr>& groups,
+                                      const std::set<Source>& grouping);
 
   // aggregate_tracing.cc
 
@@ -282,6 +309,8 @@ class LineageTracer {
   std::map<ColumnId, Leaf> leaves_;  // by scan ID
   ColumnSet hidden_results_;         // of the calls whose input reads a hidden table
   ColumnSet united_constants_;       // the columns that are computed from a union of literals
+  // The releasable sources of the windows that each column is computed from.
+  std::map<ColumnId, Sources> window_keys_;
   std::map<Origin, RowNumbering> numberings_;
   std::map<Origin, Sources> summary_labels_;  // by summary
   // The fractions of all quantiles, by column and by whether the groups have a key.
@@ -300,6 +329,7 @@ class LineageTracer {
   std::map<ColumnId, std::map<ColumnId, Sources>> counted_values_;
   std::set<std::pair<Origin, Source>> compared_sources_;  // by an inequality
   std::set<Source> fixed_sources_;                        // equal to a constant
+  std::set<ColumnReference> separated_dates_;
   Sources selectors_;  // of all conditions, and of the orders of limits and windows
 };
 

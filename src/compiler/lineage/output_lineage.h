@@ -16,6 +16,7 @@
 #include "compiler/lineage/known_values.h"
 #include "compiler/lineage/value_selection.h"
 #include "plan/plan.h"
+#include "plan/value_bounds.h"
 
 namespace tercet {
 
@@ -66,8 +67,15 @@ struct LineageOptions {
   // A public bound on the rows of `table` that have equal values of `columns`.
   std::function<uint64_t(const std::string& table, const std::set<size_t>& columns)> count_matches =
       [](const std::string&, const std::set<size_t>&) { return UINT64_MAX; };
-  // The number of rows of `plan` if the compiler can evaluate it, or else UINT64_MAX.
-  std::function<uint64_t(const PlanPtr& plan)> count_plan_rows = [](const PlanPtr&) { return UINT64_MAX; };
+  // The rows of `plan`, or null if the compiler cannot evaluate it. They outlive the tracing.
+  std::function<const std::vector<SqlRow>*(const PlanPtr& plan)> evaluate_plan = [](const PlanPtr&) {
+    return nullptr;
+  };
+  // The public bounds of `expression` on the rows of `input`.
+  std::function<ValueBounds(const PlanPtr& input, const ExpressionPtr& expression)> get_bounds =
+      [](const PlanPtr&, const ExpressionPtr& expression) {
+        return ValueBounds{.range = IsExactType(expression->type) ? GetTypeRange(expression->type) : Range()};
+      };
   // Whether a column would be protected, but for its repeated dates.
   ColumnPredicate is_repeated_date = [](const ColumnReference&) { return false; };
   // IsSmallKey, of a hidden table.
@@ -89,6 +97,8 @@ struct OutputLineage {
   // The columns by whose exact values the answer's rows are grouped, even if it does not output them.
   std::set<ColumnReference> grouping_columns;
   std::map<ColumnReference, Selectivity> selected_columns;
+  // The hidden dates whose single days some groups name by a calendar's labels, or beside a key.
+  std::set<ColumnReference> separated_dates;
 };
 
 OutputLineage TraceOutputs(const Query& query, const Federation& federation,

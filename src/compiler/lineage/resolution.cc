@@ -116,6 +116,7 @@ Resolution::Resolution(const SqlType& type) : min_bucket_width_(kWideFractionBuc
     max_prefix_length_ = kTextPrefixLength;
   } else if (type.kind == TypeKind::kTimestamp) {
     min_bucket_width_ = kDaysPerHour;
+    date_resolution_ = std::make_shared<Resolution>(ParseType("DATE"));
   } else if (IsExactType(type) && GetTypeRange(type).GetBitWidth() <= kMaxNarrowBits) {
     min_bucket_width_ = kNarrowBucketSteps / std::pow(10, type.scale);
   } else if (IsExactType(type)) {
@@ -141,6 +142,11 @@ std::optional<Selectivity> Resolution::GetSelectivity() const {
 }
 
 void Resolution::Merge(const Resolution& other) {
+  if (date_resolution_ || other.date_resolution_) {
+    Resolution merged = GetDateResolution();
+    merged.Merge(other.GetDateResolution());
+    date_resolution_ = std::make_shared<Resolution>(std::move(merged));
+  }
   if (other.min_bucket_width_) {
     max_prefix_length_ =
         min_bucket_width_ ? std::min(max_prefix_length_, other.max_prefix_length_) : other.max_prefix_length_;
@@ -275,10 +281,14 @@ std::optional<Resolution> Resolution::ApplyDateFunction(const ExpressionPtr& cal
 
 Resolution Resolution::ApplyCall(const ExpressionPtr& call, size_t argument_index, Scaling scaling,
                                  ComparedOperand operand) const {
-  if (!min_bucket_width_) return *this;
-  Resolution result = ApplyFunction(call, argument_index, scaling);
-  result.selection_ =
-      selection_.ApplyCall(call, argument_index, operand, /*is_coarse=*/!result.min_bucket_width_);
+  Resolution result = min_bucket_width_ ? ApplyFunction(call, argument_index, scaling) : *this;
+  if (min_bucket_width_) {
+    result.selection_ =
+        selection_.ApplyCall(call, argument_index, operand, /*is_coarse=*/!result.min_bucket_width_);
+  }
+  if (date_resolution_)
+    result.date_resolution_ =
+        std::make_shared<Resolution>(date_resolution_->ApplyCall(call, argument_index, scaling, operand));
   return result;
 }
 

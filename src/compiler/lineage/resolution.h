@@ -2,6 +2,8 @@
 // (`amount // 1000`, `amount % 1000`) give each amount away; `amount // 1000` and `amount > 0` do not.
 #pragma once
 
+#include <limits>
+#include <memory>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -51,6 +53,14 @@ class Resolution {
   bool IsWholeColumn() const { return IsExact() && IsIdentity() && selection_.IsUnconditional(); }
   // The buckets, remainders and comparisons that made the value coarse. The counts of buckets are estimates.
   const ResultCounts& GetClasses() const { return classes_; }
+  // Of an exact value: the narrowest bucket in its own unit, or infinity if it has none.
+  double GetMinBucketWidth() const {
+    return min_bucket_width_.value_or(std::numeric_limits<double>::infinity());
+  }
+  double GetSplitAllowance() const { return split_allowance_; }
+  double CountResidues() const { return residues_.CountCombinations(); }
+  // The resolution as if a TIMESTAMP column were a DATE, for which a day is no bucket.
+  Resolution GetDateResolution() const { return date_resolution_ ? *date_resolution_ : *this; }
   // Only a row number has positions. ApplyCall leaves them unchanged.
   const PositionSelection& GetPositions() const { return positions_; }
   void SetPositions(PositionSelection positions) { positions_ = std::move(positions); }
@@ -87,6 +97,7 @@ class Resolution {
   ResultCounts classes_;
   ValueSelection selection_;
   PositionSelection positions_;
+  std::shared_ptr<const Resolution> date_resolution_;  // null unless the column is a TIMESTAMP
 };
 
 }  // namespace tercet

@@ -33,9 +33,12 @@ bool SourceGraph::IsProtected(const Source& source) const {
          options_.is_protected(source.origin.column);
 }
 
+const SqlType& SourceGraph::GetType(const Origin& origin) const {
+  return federation_.tables.at(origin.column.table).columns[origin.column.column].type;
+}
+
 bool SourceGraph::IsTime(const Origin& origin) const {
-  return origin.IsTableColumn() &&
-         IsTemporal(federation_.tables.at(origin.column.table).columns[origin.column.column].type);
+  return origin.IsTableColumn() && IsTemporal(GetType(origin));
 }
 
 bool SourceGraph::HasManyValues(const Origin& origin) const {

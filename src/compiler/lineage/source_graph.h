@@ -26,6 +26,8 @@ class SourceGraph {
   bool CanNameEntity(const Origin& origin) const;
   // Whether `source` is a row value of a protected column.
   bool IsProtected(const Source& source) const;
+  // Requires a column of a table.
+  const SqlType& GetType(const Origin& origin) const;
   bool IsTime(const Origin& origin) const;
   bool HasManyValues(const Origin& origin) const;
   // Whether `origin` has many values, and IsIdentifierColumn holds.

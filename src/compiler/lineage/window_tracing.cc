@@ -115,15 +115,18 @@ void LineageTracer::TraceMovingCall(const PlanPtr& plan, const WindowCall& windo
       std::ranges::any_of(numbering.keys,
                           [&](const Source& key) { return graph_.HasManyValues(key.origin); });
   const std::vector<ExpressionPtr> order = GetExpressions(Window{{}, window.order});
+  const bool has_frame = GetDefinition(call.function).kind == FunctionKind::kAggregate;
+  const bool is_positional = has_frame ? !frame.is_range && (frame.start || frame.end)
+                                       : !HasProperty(call.function, FunctionProperty::kRanksPeers);
+  // Any column can break the ties of a positional call.
+  if (!hidden_results_.contains(column.id))
+    window_keys_[column.id] = is_positional ? TraceColumns(plan->inputs[0]) : TraceValues(keys);
   if (call.function == Function::kNtile) {
     const double tile_count = FindLiteralNumber(call.arguments.at(0)).value_or(kFewValuesBound + 1);
     if (tile_count <= kFewValuesBound && !is_per_entity)
       return add_number(Resolution().Classify(MakeColumn(column), tile_count),
                         PositionSelection::MakeTiles(MakeColumn(column), tile_count), {});
   }
-  const bool has_frame = GetDefinition(call.function).kind == FunctionKind::kAggregate;
-  const bool is_positional = has_frame ? !frame.is_range && (frame.start || frame.end)
-                                       : !HasProperty(call.function, FunctionProperty::kRanksPeers);
   const bool has_fine_order = std::ranges::any_of(TraceValues(order), [&](const auto& entry) {
     const auto& [source, resolution] = entry;
     return source.IsDirect() && graph_.HasManyValues(source.origin) &&

@@ -81,16 +81,44 @@ class ReleaseRules {
   std::map<ColumnReference, bool> has_many_values_;
 };
 
-// UINT64_MAX unless the compiler has all rows that `plan` reads.
-uint64_t CountPlanRows(const PlanPtr& plan, PlanAnalyzer& analyzer) {
+// Null unless the compiler has all rows that `plan` reads.
+const std::vector<SqlRow>* EvaluatePublicPlan(const PlanPtr& plan, PlanAnalyzer& analyzer) {
   for (const auto& [table, columns] : ListScannedColumns(plan)) {
-    if (!analyzer.GetCatalog().public_rows.contains(table)) return UINT64_MAX;
+    if (!analyzer.GetCatalog().public_rows.contains(table)) return nullptr;
   }
   try {
-    return analyzer.GetDatabase().EvaluatePlan(plan).size();
+    return &analyzer.GetDatabase().EvaluatePlan(plan);
   } catch (const UserError&) {
-    return UINT64_MAX;  // a condition can fail on rows that the query's joins remove
+    return nullptr;  // a condition can fail on rows that the query's joins remove
   }
+}
+
+// The cause and the remedies of the refusal of `source`.
+std::string FormatAdvice(const OutputSource& source, const OutputLineage& lineage,
+                         const Federation& federation) {
+  const auto date = std::ranges::find(lineage.separated_dates, source.column.table, &ColumnReference::table);
+  if (date != lineage.separated_dates.end()) {
+    return fmt::format(
+        "its groups can name single days of {0}.{1}; group by a bucket such as date_trunc('month', ...) of "
+        "the date "
+        "instead of by days or by a calendar's labels, or declare `ranges`, `domains` or one entry of `keys` "
+        "that "
+        "limit a private calendar's labels to {2} combinations, or add {1} to tables.{0}.keys",
+        date->table, federation.tables.at(date->table).columns[date->column].name, kFewValuesBound);
+  }
+  if (source.is_from_small_group) {
+    return "its groups can hold very few rows; group by fewer keys and by wider buckets, take at most five "
+           "quantiles per key, and neither group nor filter by a function, a narrow range or a joined label "
+           "of "
+           "the unique key or of a row number";
+  }
+  return fmt::format(
+      "aggregate over groups of several rows: by columns with at most {} values, by buckets such as months "
+      "or "
+      "CASE, or by `keys` of {} that are not unique; a rank, a running total or a joined label with more "
+      "values "
+      "is no bucket, and a factor from the recipient's table needs `ranges`",
+      kFewValuesBound, source.column.table);
 }
 
 }  // namespace
@@ -125,7 +153,9 @@ std::vector<std::string> CheckReleasePolicy(const Query& query, const std::strin
           [&](const std::string& table, const std::set<size_t>& columns) {
             return BoundMatches(analyzer.GetCatalog(), table, columns);
           },
-      .count_plan_rows = [&](const PlanPtr& plan) { return CountPlanRows(plan, analyzer); },
+      .evaluate_plan = [&](const PlanPtr& plan) { return EvaluatePublicPlan(plan, analyzer); },
+      .get_bounds = [&](const PlanPtr& input,
+                        const ExpressionPtr& expression) { return analyzer.GetBounds(input, expression); },
       .is_repeated_date =
           [&](const ColumnReference& column) {
             return rules.IsHiddenTime(column) &&
@@ -145,26 +175,15 @@ std::vector<std::string> CheckReleasePolicy(const Query& query, const std::strin
           }};
   const OutputLineage lineage = TraceOutputs(query, federation, options);
   for (size_t index = 0; index < lineage.sources.size(); ++index) {
-    for (const auto& [use, column, is_from_small_group] : lineage.sources[index]) {
-      if (use > SourceUse::kRowSelector || rules.IsReleasable(column)) continue;
-      const std::string advice =
-          is_from_small_group
-              ? "its groups can hold very few rows; group by fewer keys and by wider buckets, take at most "
-                "five quantiles per key, and neither "
-                "group nor filter by a function, a narrow range or a joined label of the unique key or of a "
-                "row number; group a calendar by its year and month, or declare `ranges` for its labels"
-              : fmt::format(
-                    "aggregate over groups of several rows: by columns with at most {} values, by buckets "
-                    "such as months or CASE, or by `keys` of {} that are not unique; a rank, a running total "
-                    "or a "
-                    "joined label with more values is no bucket, and a factor from the recipient's table "
-                    "needs `ranges`",
-                    kFewValuesBound, column.table);
+    for (const OutputSource& source : lineage.sources[index]) {
+      const ColumnReference& column = source.column;
+      if (source.use > SourceUse::kRowSelector || rules.IsReleasable(column)) continue;
       throw UserError(
           fmt::format("the output column {0} would release {1}.{2} to {3} row by row; {4}; or set "
                       "tables.{1}.allow_row_level_release = true in the federation file",
                       query.column_names[index], column.table,
-                      federation.tables.at(column.table).columns[column.column].name, recipient, advice));
+                      federation.tables.at(column.table).columns[column.column].name, recipient,
+                      FormatAdvice(source, lineage, federation)));
     }
   }
   std::vector<std::string> warnings;
