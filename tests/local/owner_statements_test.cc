@@ -248,6 +248,77 @@ TEST_F(OwnerStatementsTest, TheOrderOfASubqueryHoldsWhereItDoesInDuckDb) {
   }
 }
 
+// DuckDB's threads can reorder the branches below an aggregate or in a CTE, so the reference lists the rows.
+TEST_F(OwnerStatementsTest, AUnionAllKeepsTheOrdersOfItsBranches) {
+  std::vector<std::string> queries = {("SELECT (SELECT a FROM ((SELECT amount a FROM t WHERE t.k = r.k + 1 "
+                                       "AND t.k < 3 ORDER BY x DESC LIMIT 1) "
+                                       "UNION ALL SELECT -1) LIMIT 1) FROM r ORDER BY k"),
+                                      ("SELECT (SELECT first(a) FROM (SELECT max(amount) a FROM t WHERE t.k "
+                                       "= r.k UNION ALL SELECT k)) FROM r ORDER BY k")};
+  std::vector<std::string> references = {"SELECT unnest([9, 10, -1])", "SELECT unnest([8, 9, 10])"};
+  for (const auto& [branches, values] : std::vector<std::pair<std::string, std::string>>{
+           {"(SELECT k a FROM t GROUP BY 1 ORDER BY sum(amount) DESC) UNION ALL SELECT count(*) FROM t",
+            "3, 2, 1, 0, 24"},
+           {"SELECT count(*) a FROM t UNION ALL SELECT min(k) FROM r UNION ALL SELECT max(k) FROM t",
+            "24, 0, 3"},
+           {"SELECT unnest([9, 7, 8]) a UNION ALL (FROM r ORDER BY k DESC) UNION ALL (SELECT k + 3 FROM r "
+            "ORDER BY 1)",
+            "9, 7, 8, 2, 1, 0, 3, 4, 5"},
+           {"(SELECT amount a FROM t WHERE bank = 1 ORDER BY status, x DESC LIMIT 3) UNION ALL BY NAME "
+            "(SELECT -amount a FROM t WHERE bank = 2 ORDER BY nullif(k, 2) NULLS FIRST, x DESC, status LIMIT "
+            "4)",
+            "10, 9, 8, -10, -6, -2, -8"}}) {
+    for (const char* select :
+         {"FROM v", "FROM v WHERE a <> 2 LIMIT 2", "SELECT first(a), last(a), string_agg(a) FROM v",
+          "SELECT a, row_number() OVER (), lag(a) OVER () FROM v", "FROM v UNION ALL SELECT a - 50 FROM v"}) {
+      queries.push_back(fmt::format("WITH v AS (SELECT a::BIGINT a FROM ({})) {}", branches, select));
+      references.push_back(
+          fmt::format("WITH v AS NOT MATERIALIZED (SELECT unnest([{}])::BIGINT a) {}", values, select));
+    }
+  }
+  const std::vector<SqlResult> results = RunQueries(queries);
+  for (size_t index = 0; index < results.size(); ++index) {
+    SCOPED_TRACE(queries[index]);
+    EXPECT_EQ(results[index].refusal, std::nullopt);
+    EXPECT_TRUE(CompareRows(results[index].answer.rows, reference_.QueryRows(references[index]), true));
+  }
+}
+
+// The group 3 has 120 values, and each other group has 6.
+TEST_F(OwnerStatementsTest, AFilterOnTheStringOfALargeGroupFailsOnlyIfTheGroupRemains) {
+  const auto add_groups = [](std::vector<std::string> queries) {
+    for (std::string& sql : queries) {
+      sql.insert(0,
+                 "WITH g AS (SELECT k, count(*) n, string_agg(k, '') s FROM t, range(20) v(i) WHERE i = 0 OR "
+                 "k = 3 GROUP BY k) ");
+    }
+    return queries;
+  };
+  ExpectReferenceAnswers(add_groups(
+      {"FROM g WHERE CASE WHEN n < 30 THEN s LIKE '1%' END", "SELECT k FROM g WHERE n > 30 OR s LIKE '1%'",
+       "FROM g JOIN r USING (k) WHERE s NOT LIKE '1%'", "SELECT max(length(s)) FROM g JOIN r USING (k)",
+       "FROM g, r WHERE g.k = r.k ORDER BY s LIMIT 2",
+       "SELECT sum(n) FROM g SEMI JOIN r USING (k) WHERE s > '1' AND length(s) > 2",
+       "FROM r LEFT JOIN g ON r.k = g.k AND s LIKE '1%'",
+       "SELECT k, (SELECT n FROM g WHERE g.k = r.k AND s > '1') FROM r",
+       "FROM g WHERE s > '1' AND n < (SELECT 10 * count(*) FROM r)"}));
+  const std::vector<std::string> failing_queries = add_groups(
+      {"SELECT k FROM g WHERE length(s) > 100",
+       "SELECT count(*) FROM g WHERE CASE WHEN n > 30 THEN length(s) > 100 END",
+       "SELECT s FROM g WHERE n > 30 OR s LIKE '1%'",
+       "SELECT r.k FROM g JOIN r ON g.k = r.k + 1 WHERE length(s) > 100",
+       "SELECT k FROM g ANTI JOIN r USING (k) WHERE length(s) < 100",
+       "FROM r WHERE k + 1 IN (SELECT k FROM g WHERE length(s) > 100)",
+       "SELECT r.k FROM r LEFT JOIN g ON g.k = r.k + 1 AND length(s) < 100 WHERE coalesce(n, 0) < 30",
+       "SELECT k FROM (FROM g WHERE length(s) < 100 ORDER BY k DESC LIMIT 2) JOIN r USING (k)"});
+  const std::vector<SqlResult> results = RunQueries(failing_queries);
+  for (size_t index = 0; index < results.size(); ++index) {
+    SCOPED_TRACE(failing_queries[index]);
+    EXPECT_EQ(results[index].refusal, std::nullopt);
+    EXPECT_NE(results[index].answer.error, std::nullopt);
+  }
+}
+
 TEST_F(OwnerStatementsTest, ACaseGuardsTheArgumentOfADistinctCall) {
   std::vector<std::string> valid_queries;
   std::vector<std::string> failing_queries;

@@ -24,16 +24,6 @@ bool JoinsDomainWithAggregate(const Json& join) {
          join.at("children").at(1).at("type") == "LOGICAL_AGGREGATE_AND_GROUP_BY";
 }
 
-// True if the operators of the correlated subquery `json` show that it has at most one row for each outer
-// row.
-bool HasOneRowPerOuterRow(const Json& json) {
-  static const std::set<std::string> kOperators = {"LOGICAL_DELIM_GET", "LOGICAL_DUMMY_SCAN",
-                                                   "LOGICAL_PROJECTION", "LOGICAL_FILTER",
-                                                   "LOGICAL_CROSS_PRODUCT"};
-  return JoinsDomainWithAggregate(json) || (kOperators.contains(GetString(json, "type")) &&
-                                            std::ranges::all_of(json.at("children"), HasOneRowPerOuterRow));
-}
-
 // Above a join for which JoinsDomainWithAggregate holds, DuckDB replaces NULL with 0 for count, but not for
 // regr_count, and leaves GROUPING() NULL. The last of `columns` are the calls of the right input of `join`.
 void RestoreEmptyCounts(const Json& join, std::vector<ExpressionPtr>& columns) {
@@ -56,6 +46,14 @@ void RestoreEmptyCounts(const Json& join, std::vector<ExpressionPtr>& columns) {
 
 }  // namespace
 
+bool HasOneRowPerOuterRow(const Json& json) {
+  static const std::set<std::string> kOperators = {"LOGICAL_DELIM_GET", "LOGICAL_DUMMY_SCAN",
+                                                   "LOGICAL_PROJECTION", "LOGICAL_FILTER",
+                                                   "LOGICAL_CROSS_PRODUCT"};
+  return JoinsDomainWithAggregate(json) || (kOperators.contains(GetString(json, "type")) &&
+                                            std::ranges::all_of(json.at("children"), HasOneRowPerOuterRow));
+}
+
 Relation OperatorImporter::ImportJoin(const Json& json, const Requirements& required) {
   static const std::map<std::string, JoinType> kTypes = {
       {"INNER", JoinType::kInner}, {"LEFT", JoinType::kLeft}, {"RIGHT", JoinType::kLeft},
@@ -69,9 +67,10 @@ Relation OperatorImporter::ImportJoin(const Json& json, const Requirements& requ
   const bool is_subquery = name == "MARK" || name == "SINGLE";
   if (json.at("type") == "LOGICAL_DELIM_JOIN" || name == "MARK") {
     Relation result = ImportSubqueryJoin(json, left, required);
-    if (is_subquery || !left.is_listing_order || HasOneRowPerOuterRow(json.at("children").at(1)))
+    if (is_subquery || left.order_source == OrderSource::kOrderBy ||
+        HasOneRowPerOuterRow(json.at("children").at(1)))
       result.order = std::move(left.order);
-    result.is_listing_order = left.is_listing_order;
+    result.order_source = left.order_source;
     return result;
   }
   if (!kTypes.contains(name)) RefuseUnknown(name + " join");
@@ -85,8 +84,8 @@ Relation OperatorImporter::ImportJoin(const Json& json, const Requirements& requ
       HasAtMostOneRow(left.plan) || json.at("children").at(0).at("type") == "LOGICAL_DELIM_GET";
   if (has_one_left_row && name == "INNER") {
     result.order = right.order;
-    result.is_listing_order = right.is_listing_order;
-  } else if (left.is_listing_order && !HasAtMostOneRow(right.plan) &&
+    result.order_source = right.order_source;
+  } else if (left.order_source != OrderSource::kOrderBy && !HasAtMostOneRow(right.plan) &&
              !HasOneRowPerOuterRow(json.at("children").at(1))) {
     result.order.clear();
   }

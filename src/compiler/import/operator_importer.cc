@@ -265,7 +265,7 @@ Relation OperatorImporter::ImportFilter(const Json& json) {
       MakeConjunction(MakeImporter(result).ImportExpressions(json.at("expressions")));
   result.plan = MakeFilter(result.plan, MakeConjunction(SplitConjunction(predicate)));
   if (!HasValue(json, "projection_map")) return result;
-  Relation projected{.plan = result.plan, .order = result.order, .is_listing_order = result.is_listing_order};
+  Relation projected{.plan = result.plan, .order = result.order, .order_source = result.order_source};
   for (const Json& index : json.at("projection_map")) {
     projected.columns.push_back(result.columns.at(index.get<size_t>()));
   }
@@ -373,7 +373,7 @@ Relation OperatorImporter::ImportWindow(const Json& json) {
   }
   result.plan = RemoveOrder(result.plan);
   if (!sorting_windows.empty()) {
-    if (result.is_listing_order) result.plan = MoveOrderKeysFirst(builder_, result);
+    if (result.order_source == OrderSource::kListing) result.plan = MoveOrderKeysFirst(builder_, result);
     // The rows leave a window in its order. A correlated ORDER BY with a LIMIT is such a row_number().
     const Window& first = sorting_windows.front();
     const bool has_ordered_rows =
@@ -384,7 +384,7 @@ Relation OperatorImporter::ImportWindow(const Json& json) {
                                  return HaveEqualWindows(first, other);
                                });
     result.order = has_ordered_rows && has_one_order ? first.order : std::vector<SortKey>();
-    result.is_listing_order = false;
+    if (result.order_source == OrderSource::kListing) result.order_source = OrderSource::kOrderBy;
   }
   for (const WindowGroup& group : groups) {
     const Relation outputs =
@@ -402,7 +402,7 @@ Relation OperatorImporter::ImportOrder(const Json& json) {
   CheckKeys(json, {"orders"});
   Relation result = ImportUnorderedChild(json, 0);
   result.order = MakeImporter(result).ImportOrder(json.at("orders"));
-  result.is_listing_order = false;
+  result.order_source = OrderSource::kOrderBy;
   result.plan = MakeNode(Sort{result.order}, {result.plan}, result.plan->columns);
   return result;
 }
@@ -419,11 +419,13 @@ Relation OperatorImporter::ImportSetOperation(const Json& json) {
   CheckKeys(json, {"column_count", "setop_all", "allow_out_of_order"});
   std::vector<Relation> children;
   children.reserve(json.at("children").size());
-  for (size_t index = 0; index < json.at("children").size(); ++index)
-    children.push_back(ImportUnorderedChild(json, index));
   const bool keeps_duplicates = HasValue(json, "setop_all");
-  const bool is_listing =
-      json.at("type") == "LOGICAL_UNION" && keeps_duplicates && std::ranges::all_of(children, IsListing);
+  bool is_ordered = json.at("type") == "LOGICAL_UNION" && keeps_duplicates;
+  for (size_t index = 0; index < json.at("children").size(); ++index) {
+    const Relation& child = children.emplace_back(ImportUnorderedChild(json, index));
+    is_ordered &= !child.order.empty() || HasAtMostOneRow(child.plan) ||
+                  HasOneRowPerOuterRow(json.at("children").at(index));
+  }
   std::vector<PlanPtr> inputs;
   inputs.reserve(children.size());
   for (const Relation& child : children) inputs.push_back(ProjectColumns(child));
@@ -433,7 +435,7 @@ Relation OperatorImporter::ImportSetOperation(const Json& json) {
       RefuseConstruct("a set operation on the result of list() and another kind of list",
                       "cast both to VARCHAR");
   }
-  if (is_listing) return ConcatenateListings(builder_, children);
+  if (is_ordered) return ConcatenateInOrder(builder_, children);
   if (json.at("type") == "LOGICAL_UNION") {
     const PlanPtr all_rows = builder_.AddUnion(std::move(inputs));
     return MakeRelation(keeps_duplicates ? all_rows : RemoveDuplicates(builder_, all_rows));

@@ -64,4 +64,8 @@ class OperatorImporter {
   size_t domain_count_ = 0;
 };
 
+// True if the operators of the correlated subquery `json` show that it has at most one row for each outer
+// row.
+bool HasOneRowPerOuterRow(const Json& json);
+
 }  // namespace tercet::importer

@@ -8,6 +8,37 @@
 #include "plan/properties.h"
 
 namespace tercet::importer {
+namespace {
+
+// Whether the query alone lists the rows of `relation`, in a known order.
+bool IsListing(const Relation& relation) {
+  return ((relation.order_source == OrderSource::kListing && !relation.order.empty()) ||
+          HasAtMostOneRow(relation.plan)) &&
+         ListScannedColumns(relation.plan).empty();
+}
+
+ExpressionPtr MakeUnusedKey(const SqlType& type) {
+  return MakeConstant(type.kind == TypeKind::kInteger ? SqlValue(BigInt(0)) : SqlValue(), type);
+}
+
+// Returns expressions for a prefix of `union_keys` that sort like `order`. Appends to `union_keys` each key
+// of `order` for which none with the same type and direction is left.
+std::vector<ExpressionPtr> AlignKeys(const std::vector<SortKey>& order, std::vector<SortKey>& union_keys) {
+  std::vector<ExpressionPtr> expressions;
+  for (auto key = order.begin(); key != order.end();) {
+    if (expressions.size() == union_keys.size())
+      union_keys.push_back({MakeUnusedKey(key->expression->type), key->is_descending, key->are_nulls_first});
+    const SortKey& candidate = union_keys[expressions.size()];
+    const bool matches = candidate.expression->type == key->expression->type &&
+                         candidate.is_descending == key->is_descending &&
+                         candidate.are_nulls_first == key->are_nulls_first;
+    expressions.push_back(matches ? key->expression : candidate.expression);
+    if (matches) ++key;
+  }
+  return expressions;
+}
+
+}  // namespace
 
 PlanPtr RestoreOrder(const Relation& relation) {
   if (relation.order.empty() || IsOrdered(relation.plan)) return relation.plan;
@@ -22,7 +53,7 @@ Relation ProjectKeepingOrder(PlanBuilder& builder, const Relation& input,
   for (const SortKey& key : input.order) key_indexes.push_back(FindOrAppend(outputs, key.expression));
   Relation result = MakeRelation(builder.AddProject(input.plan, std::move(outputs)));
   result.order = input.order;
-  result.is_listing_order = input.is_listing_order;
+  result.order_source = input.order_source;
   for (size_t index = 0; index < key_indexes.size(); ++index)
     result.order[index].expression = result.columns[key_indexes[index]];
   result.columns.resize(output_count);
@@ -32,34 +63,37 @@ Relation ProjectKeepingOrder(PlanBuilder& builder, const Relation& input,
 Relation MakeListing(PlanPtr plan) {
   Relation listing = MakeRelation(std::move(plan));
   listing.order = {{listing.columns.back()}};
-  listing.is_listing_order = true;
+  listing.order_source = OrderSource::kListing;
   listing.columns.pop_back();
   return listing;
 }
 
-bool IsListing(const Relation& relation) {
-  return ((relation.is_listing_order && !relation.order.empty()) || HasAtMostOneRow(relation.plan)) &&
-         ListScannedColumns(relation.plan).empty();
-}
-
-Relation ConcatenateListings(PlanBuilder& builder, const std::vector<Relation>& listings) {
-  const size_t column_count = listings.front().columns.size();
-  size_t key_count = 0;
-  for (const Relation& listing : listings) key_count = std::max(key_count, listing.order.size());
+Relation ConcatenateInOrder(PlanBuilder& builder, const std::vector<Relation>& branches) {
+  // The first key is the index of the branch. Each expression is the value in a branch without that key.
+  std::vector<SortKey> union_keys = {{MakeUnusedKey(kBigintType)}};
+  std::vector<std::vector<ExpressionPtr>> branch_keys;
+  branch_keys.reserve(branches.size());
+  for (const Relation& branch : branches) {
+    std::vector<SortKey> order = {{MakeConstant(BigInt(branch_keys.size()), kBigintType)}};
+    if (!HasAtMostOneRow(branch.plan)) std::ranges::copy(branch.order, std::back_inserter(order));
+    branch_keys.push_back(AlignKeys(order, union_keys));
+  }
+  const size_t column_count = branches.front().columns.size();
   std::vector<PlanPtr> inputs;
-  inputs.reserve(listings.size());
-  for (const Relation& listing : listings) {
-    std::vector<ExpressionPtr> outputs = listing.columns;
-    outputs.push_back(MakeConstant(BigInt(inputs.size()), kBigintType));
-    if (listing.is_listing_order)
-      std::ranges::transform(listing.order, std::back_inserter(outputs), &SortKey::expression);
-    outputs.resize(column_count + 1 + key_count, MakeConstant(BigInt(0), kBigintType));
-    inputs.push_back(builder.AddProject(listing.plan, std::move(outputs)));
+  inputs.reserve(branches.size());
+  for (const Relation& branch : branches) {
+    std::vector<ExpressionPtr> outputs = branch.columns;
+    std::ranges::copy(branch_keys[inputs.size()], std::back_inserter(outputs));
+    for (size_t index = outputs.size() - column_count; index < union_keys.size(); ++index)
+      outputs.push_back(union_keys[index].expression);
+    inputs.push_back(builder.AddProject(branch.plan, std::move(outputs)));
   }
   Relation result = MakeRelation(builder.AddUnion(std::move(inputs)));
-  for (size_t index = column_count; index < result.columns.size(); ++index)
-    result.order.push_back({result.columns[index]});
-  result.is_listing_order = true;
+  for (size_t index = 0; index < union_keys.size(); ++index)
+    union_keys[index].expression = result.columns[column_count + index];
+  result.order = std::move(union_keys);
+  result.order_source =
+      std::ranges::all_of(branches, IsListing) ? OrderSource::kListing : OrderSource::kUnion;
   result.columns.resize(column_count);
   return result;
 }

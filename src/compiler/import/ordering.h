@@ -1,7 +1,8 @@
 // The row order of a plan, which is that of a Sort below any number of Project nodes.
 //
-// DuckDB also keeps the order of a subquery through filters, windows without partitions and order, and on the
-// probe side of a join. Relation::order carries it through these, up to an operator that depends on it.
+// DuckDB also keeps the order of a subquery through filters, UNION ALL, windows without partitions and order,
+// and on the probe side of a join. Relation::order carries it through these, up to an operator that depends
+// on it.
 #pragma once
 
 #include <cstdint>
@@ -17,10 +18,8 @@ PlanPtr RestoreOrder(const Relation& relation);
 Relation ProjectKeepingOrder(PlanBuilder& builder, const Relation& input, std::vector<ExpressionPtr> outputs);
 // The relation of all but the last column of `plan`, which numbers the rows in the order of their listing.
 Relation MakeListing(PlanPtr plan);
-// Whether the query alone lists the rows of `relation`, in a known order.
-bool IsListing(const Relation& relation);
-// The UNION ALL of `listings`, whose rows keep their order.
-Relation ConcatenateListings(PlanBuilder& builder, const std::vector<Relation>& listings);
+// The UNION ALL of `branches`, whose rows keep their order. Each has an order or at most one row.
+Relation ConcatenateInOrder(PlanBuilder& builder, const std::vector<Relation>& branches);
 // `listing.plan` with the keys of its order as the first columns, which break the ties of a window first.
 PlanPtr MoveOrderKeysFirst(PlanBuilder& builder, const Relation& listing);
 // If `relation` is public and a key of its order has a type that cannot be shared, orders it by a rank

@@ -16,13 +16,19 @@ namespace tercet::importer {
 // Inlined CTEs and decorrelated subqueries count once per copy.
 inline constexpr size_t kMaxOperatorCount = 4'000;
 
+enum class OrderSource {
+  kOrderBy,  // the only one that a join with several rows keeps
+  kListing,  // the order in which the query lists the rows
+  kUnion,    // the orders of the inputs of a UNION ALL, one after the other
+};
+
 // One operator of DuckDB's plan, which refers to its input's columns by index.
 struct Relation {
   PlanPtr plan;
   std::vector<ExpressionPtr> columns;  // over plan->columns; null for a table's rowid
   // Over plan->columns: the ORDER BY of a subquery, if DuckDB's rows still arrive in it (ordering.h).
   std::vector<SortKey> order;
-  bool is_listing_order = false;  // `order` is that in which the query lists the rows, which no join keeps
+  OrderSource order_source = OrderSource::kOrderBy;
 };
 
 struct TypedCall {

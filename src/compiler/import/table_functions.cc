@@ -118,7 +118,7 @@ Relation UnnestLists(PlanBuilder& builder, PublicDatabase& database, Relation in
       constants.rows[index].push_back(index < list.size() ? list[index]->value : SqlValue());
   }
   const PlanPtr indexes = builder.AddLeaf(std::move(constants), types);
-  input.is_listing_order |= input.order.empty();
+  if (input.order.empty()) input.order_source = OrderSource::kListing;
   if (!input.order.empty() || HasAtMostOneRow(input.plan))
     input.order.push_back({MakeColumn(indexes->columns.front())});
   input.plan = builder.AddJoin(JoinType::kInner, input.plan, indexes, MakeBoolean(true));

@@ -5,6 +5,7 @@
 #include "compiler/passes/aggregate_algebra.h"
 #include "compiler/passes/deferred_errors.h"
 #include "plan/analysis/overflow.h"
+#include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
 #include "plan/substitution_size.h"
 
@@ -82,15 +83,102 @@ ExpressionPtr ExtractCapacityTest(PlanPtr& plan, ColumnId column, PassContext& c
   return nullptr;
 }
 
+// Applies ExtractCapacityTest to each of `columns`.
+Substitution ExtractCapacityTests(PlanPtr& plan, const ColumnSet& columns, PassContext& context) {
+  Substitution guards;
+  for (const ColumnId column : columns) {
+    if (ExpressionPtr guard = ExtractCapacityTest(plan, column, context)) guards[column] = std::move(guard);
+  }
+  return guards;
+}
+
 PlanPtr HoistCapacityTests(const PlanPtr& plan, Project project, PassContext& context) {
   PlanPtr input = plan->inputs.front();
-  Substitution guards;
-  for (const ColumnId column : GetReferencedColumns(plan->op)) {
-    if (ExpressionPtr guard = ExtractCapacityTest(input, column, context)) guards[column] = std::move(guard);
-  }
+  const Substitution guards = ExtractCapacityTests(input, GetReferencedColumns(plan->op), context);
   if (guards.empty()) return plan;
   for (ExpressionPtr& output : project.expressions) output = Substitute(output, guards);
   return RebuildNode(plan, std::move(project), {input});
+}
+
+// Moves the capacity tests of `columns` into a projection at the top of `plan`, unless it has one.
+PlanPtr ProjectCapacityTests(const PlanPtr& plan, const ColumnSet& columns, PassContext& context) {
+  if (plan->GetIf<Project>() != nullptr) return plan;
+  PlanPtr input = plan;
+  const Substitution guards = ExtractCapacityTests(input, columns, context);
+  return MakeProjection(input, plan->columns, guards);
+}
+
+// The rows of a subplan, and those that a filter could not test because a string exceeded its capacity.
+struct FlaggedRows {
+  // The rows of the subplan, or an error if a row is flagged.
+  PlanPtr RequireNoFlags() const {
+    if (flags.empty()) return plan;
+    const ExpressionPtr is_flagged = SimplifyOperation(MakePredicate(Function::kOr, MakeColumns(flags)));
+    return MakeFilter(plan, MakeErrorGuard(is_flagged, MakeBoolean(true), kBoundExceededMessage));
+  }
+
+  PlanPtr plan;
+  std::vector<PlanColumn> flags;  // columns of `plan`, of which one is TRUE in each untested row
+};
+
+// Makes each conjunct of the Filter `rows.plan` keep and flag the rows in which it needs a string that
+// exceeds its capacity.
+void FlagUntestedRows(FlaggedRows& rows, PassContext& context) {
+  const ExpressionPtr predicate = rows.plan->GetIf<Filter>()->predicate;
+  PlanPtr input = rows.plan->inputs.front();
+  Substitution definitions = ExtractCapacityTests(input, GetColumns(predicate), context);
+  if (definitions.empty()) return;
+  std::vector<PlanColumn> columns = rows.plan->columns;
+  std::vector<ExpressionPtr> conjuncts = SplitConjunction(Substitute(predicate, definitions));
+  for (ExpressionPtr& conjunct : conjuncts) {
+    if (!TestsCapacity(conjunct) || HasOtherError(conjunct)) continue;
+    const PlanColumn flag = context.MakeFreshColumn(kBooleanType);
+    rows.flags.push_back(flag);
+    columns.push_back(flag);
+    definitions[flag.id] = TestFailure(conjunct);
+    conjunct = MakePredicate(Function::kOr, {definitions[flag.id], RemoveGuards(conjunct)});
+  }
+  rows.plan = MakeProjection(MakeFilter(input, MakeConjunction(std::move(conjuncts))), columns, definitions);
+}
+
+// A flagged row can pass the operators in which it affects no other row.
+bool PassesFlags(const PlanPtr& plan, size_t input_index) {
+  if (const auto* join = plan->GetIf<Join>()) {
+    return input_index == 0 || join->type == JoinType::kInner || join->type == JoinType::kLeft ||
+           join->type == JoinType::kFull;
+  }
+  return plan->GetIf<Project>() != nullptr || plan->GetIf<Filter>() != nullptr;
+}
+
+FlaggedRows DeferCapacityTests(const PlanPtr& plan, PassContext& context) {
+  FlaggedRows result{plan};
+  if (!context.IsSecret(plan)) return result;
+  const auto* join = plan->GetIf<Join>();
+  bool can_replace_padded_row = false;
+  std::vector<PlanPtr> inputs;
+  for (size_t index = 0; index < plan->inputs.size(); ++index) {
+    FlaggedRows input = DeferCapacityTests(plan->inputs[index], context);
+    if (!PassesFlags(plan, index)) input = {input.RequireNoFlags()};
+    can_replace_padded_row |= !input.flags.empty() && join != nullptr && IsNullSupplying(join->type, index);
+    if (plan->GetIf<Project>() == nullptr && plan->GetIf<Filter>() == nullptr) {
+      input.plan = ProjectCapacityTests(
+          input.plan,
+          plan->GetIf<Union>() != nullptr ? GetColumns(input.plan) : GetReferencedColumns(plan->op), context);
+    }
+    inputs.push_back(input.plan);
+    std::ranges::copy(input.flags, std::back_inserter(result.flags));
+  }
+  result.plan = ReplaceInputs(plan, inputs);
+  if (plan->GetIf<Filter>() != nullptr) FlagUntestedRows(result, context);
+  if (const auto* project = plan->GetIf<Project>()) {
+    result.plan = HoistCapacityTests(result.plan, *project, context);
+    if (result.flags.empty()) return result;
+    std::vector<PlanColumn> columns = plan->columns;
+    std::ranges::copy(result.flags, std::back_inserter(columns));
+    result.plan = MakeProjection(result.plan->inputs.front(), columns, GetDefinitions(result.plan));
+  }
+  // A later filter could remove the flagged match, but keep the NULL-padded row that results without it.
+  return can_replace_padded_row ? FlaggedRows{result.RequireNoFlags()} : result;
 }
 
 bool IsConcatenation(const PlanPtr& plan, ColumnId column) {
@@ -141,8 +229,14 @@ PlanPtr GuardOutputs(const PlanPtr& plan, Project project, PassContext& context)
 }  // namespace
 
 PlanPtr FilterBeforeCapacityTests(const PlanPtr& plan, PassContext& context) {
-  return context.RewriteSecretNodes<Project>(context.RewriteSecretNodes<Filter>(plan, InsertConjuncts),
-                                             HoistCapacityTests);
+  if (std::ranges::none_of(ListNodes(plan), [](const PlanPtr& node) {
+        return node->GetIf<Project>() != nullptr &&
+               std::ranges::any_of(GetExpressions(node->op), TestsCapacity);
+      }))
+    return plan;
+  const PlanPtr filtered = context.RewriteSecretNodes<Filter>(plan, InsertConjuncts);
+  return ProjectCapacityTests(DeferCapacityTests(filtered, context).RequireNoFlags(), GetColumns(plan),
+                              context);
 }
 
 PlanPtr DeferCapacityErrors(const PlanPtr& plan, PassContext& context) {

@@ -8,6 +8,8 @@ namespace tercet {
 
 // Moves each secret filter below the projections that test the capacity of a decomposed call. Moves such
 // a test above the joins, filters, windows and sorts that do not read the result of the call.
+// A filter that needs the result keeps a large group, which fails the query unless a later join or filter
+// removes it.
 PlanPtr FilterBeforeCapacityTests(const PlanPtr& plan, PassContext& context);
 
 // Where a projection above a secret operator outputs an owner's result, the owner shares NULL and a flag

@@ -85,6 +85,13 @@ TEST_F(ImporterTest, AcceptsAFileAsEditorsSaveIt) {
   ExpectRefusal(std::string("S\0E\0", 4), "UTF-8");
 }
 
+TEST_F(ImporterTest, NamesANonAsciiFormatSpecifier) {
+  ExpectRefusal("SELECT strftime(admitted, '%é') FROM visits",
+                "a non-ASCII character after % in a format string");
+  ExpectRefusal("SELECT strptime('1', '%é')", "a non-ASCII character after % in a format string");
+  EXPECT_NO_THROW(ImportSql("SELECT strftime(admitted, '%Yé') FROM visits"));
+}
+
 TEST_F(ImporterTest, FoldsConstants) {
   EXPECT_THAT(
       ListOperators(
