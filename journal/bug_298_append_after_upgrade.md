@@ -1,9 +1,10 @@
-# Bug 298: rows that an earlier release added can be appended again
+# Bug 298: rows that an earlier release added could be appended again
 
-- **Status.** Open.
 - **Found by** an independent test of delivery histories, by a model.
-- **Symptom.** `--append` accepts a rewritten file whose rows `c6e175e` added. By the code, it also accepts an unchanged file that `fa74af5` added.
+- **Symptom.** `--append` accepted a rewritten file whose rows `c6e175e` had added, and an unchanged file that `fa74af5` had added.
 - **Cause.** Their segment lists have hashes of bytes, or none. Segments do not record which file a row came from, so the hashes of [bug 210](bug_210_recompressed_parquet_append.md) cannot be computed afterwards.
-- **Done.** The first append onto such a list warns. A search for the new rows among all kept rows was not attempted.
-- **Workaround.** Add the whole table once after the upgrade, or use `--replace`.
-- **Test.** `append_after_upgrade.rows_of_earlier_release_are_refused`, expected to fail.
+- **Fix.** A list records whether its hashes are complete. If not, an append runs a second job, which partitions the hashes of all kept and new rows. A file is refused if the table has each of its rows at least as often. The job is skipped if the table declares `unique`, or if each file has a date outside the kept range.
+- **Failed attempt.** A warning at the first append, which stored the rows all the same.
+- **Tests.** `append_after_upgrade`, `SnapshotAppendTest.FindsAFileWhoseRowsTheBaseContains`.
+- **Cost.** Until its next full load, other appends to such a table read all kept rows, and their files twice; the time was not measured. New rows that all equal kept ones need `--allow-duplicate-files`. One more field in the segment list.
+- **Limit.** If a `--replace` has deleted some rows of such a file, only its bytes are recognized, since its other rows no longer identify it.

@@ -5,6 +5,7 @@
 
 #include <bit>
 #include <cmath>
+#include <numeric>
 #include <vector>
 
 #include "common/encoding.h"
@@ -26,7 +27,7 @@ uint64_t HashValue(const ResultColumn& column, size_t row, uint64_t seed) {
 
 }  // namespace
 
-uint64_t HashRows(const ResultBatch& batch, size_t column_count) {
+std::vector<uint64_t> HashEachRow(const ResultBatch& batch, size_t column_count) {
   std::vector<uint64_t> value_sums(batch.GetRowCount());
   for (size_t index = 0; index < column_count; ++index) {
     const ResultColumn& column = batch.GetColumn(index);
@@ -36,9 +37,13 @@ uint64_t HashRows(const ResultBatch& batch, size_t column_count) {
       if (!column.IsNull(row)) value_sums[row] += HashValue(column, row, seed);
     }
   }
-  uint64_t hash = 0;
-  for (const uint64_t value_sum : value_sums) hash += HashBytes(ViewBytes(value_sum), 0);
-  return hash;
+  for (uint64_t& value_sum : value_sums) value_sum = HashBytes(ViewBytes(value_sum), 0);
+  return value_sums;
+}
+
+uint64_t HashRows(const ResultBatch& batch, size_t column_count) {
+  const std::vector<uint64_t> hashes = HashEachRow(batch, column_count);
+  return std::reduce(hashes.begin(), hashes.end());
 }
 
 uint64_t SumRowHashes(const RowHashesByFile& hashes) {

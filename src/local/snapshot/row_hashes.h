@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <map>
+#include <vector>
 
 #include "common/result_batch.h"
 
@@ -17,6 +18,8 @@ using RowHashesByFile = std::map<size_t, uint64_t>;
 // Of the first `column_count` columns, which have their stored types. A NULL contributes nothing, so a column
 // that a policy change appends leaves the hash unchanged.
 uint64_t HashRows(const ResultBatch& batch, size_t column_count);
+// The terms of HashRows, by row.
+std::vector<uint64_t> HashEachRow(const ResultBatch& batch, size_t column_count);
 
 // The hash of the rows of all files.
 uint64_t SumRowHashes(const RowHashesByFile& hashes);

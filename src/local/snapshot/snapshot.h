@@ -77,6 +77,8 @@ struct Snapshot {
   // delivery.
   std::set<uint64_t> source_hashes;
   std::map<uint64_t, DateRanges> source_dates;  // by source hash, if its delivery kept rows
+  // False if it may keep rows of a release that recorded no HashRows.
+  bool has_all_source_hashes = false;
 };
 
 // `snapshot` with NULL in the columns that were appended to `table` since.

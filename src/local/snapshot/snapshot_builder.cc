@@ -185,6 +185,8 @@ bool MayCorrectDates(const SnapshotRequest& request, const DateRanges& ranges) {
 
 // Omits the hash of a source whose rows are all deleted, unless a replacement supplies rows for its dates.
 void RecordSources(const SnapshotRequest& request, const RowHashesByFile& row_hashes, Snapshot& snapshot) {
+  snapshot.has_all_source_hashes =
+      !request.base || request.base->has_all_source_hashes || CountSnapshotRows(*request.base) == 0;
   if (request.base) {
     snapshot.source_hashes = request.base->source_hashes;
     snapshot.source_dates = request.base->source_dates;

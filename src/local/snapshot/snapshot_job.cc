@@ -20,8 +20,9 @@ constexpr uint64_t kSplitTasksPerWorker = 4;
 // Several merge tasks write a bucket that is estimated to have more rows.
 constexpr uint64_t kMaxMergeRows = 6 << 20;
 
-enum TaskKind : size_t { kSplit, kMerge, kBase, kDomain, kKey, kSearch, kPublicTable };
-constexpr std::array kTaskNames = {"split", "merge", "base", "domain", "key", "search", "public table"};
+enum TaskKind : size_t { kSplit, kMerge, kBase, kDomain, kKey, kSearch, kPublicTable, kHash, kCompare };
+constexpr std::array kTaskNames = {"split",  "merge",        "base", "domain", "key",
+                                   "search", "public table", "hash", "compare"};
 
 }  // namespace
 
@@ -30,6 +31,11 @@ struct SnapshotJob::State {
     if (!specification.request.suspects.empty()) {
       AddSourceTasks(kSearch);
       for (size_t task = 0; task < tasks.size(); ++task) results.push_back({{task, kSummaryOutput}});
+      return;
+    }
+    if (specification.request.compares_rows) {
+      AddSourceTasks(kHash);
+      AddKeyTasks(kCompare);
       return;
     }
     AddSourceTasks(kSplit);
@@ -43,7 +49,7 @@ struct SnapshotJob::State {
       AddTask(kPublicTable).inputs = ListSegmentOutputs();
       AddResult();
     }
-    AddKeyTasks();
+    AddKeyTasks(kKey);
   }
 
   LocalTask& AddTask(TaskKind kind, const Bucket& segments = {}) {
@@ -53,7 +59,7 @@ struct SnapshotJob::State {
         .kind = kind,
         .weight = 1 + CountStoredRows(segments)};
     if (kind == kSplit) task.output_count += specification.bucket_count;
-    if (kind == kMerge || kind == kBase || kind == kDomain) {
+    if (kind == kMerge || kind == kBase || kind == kDomain || kind == kHash) {
       task.output_count += specification.key_task_count;
       key_senders.push_back(tasks.size());
     }
@@ -77,7 +83,7 @@ struct SnapshotJob::State {
 
   void AddSourceTasks(TaskKind kind) {
     const SnapshotRequest& request = specification.request;
-    if (request.base && (kind == kSearch || !specification.SharesSegments())) {
+    if (request.base && (kind != kSplit || !specification.SharesSegments())) {
       for (const Bucket& bucket : request.base->buckets) AddSegmentTasks(kind, bucket);
     }
     const uint64_t even_rows =
@@ -160,9 +166,9 @@ struct SnapshotJob::State {
     for (; task < tasks.size(); ++task) domain_checks[task] = key_check;
   }
 
-  void AddKeyTasks() {
+  void AddKeyTasks(TaskKind kind) {
     for (size_t index = 0; index < specification.key_task_count; ++index) {
-      LocalTask& task = AddTask(kKey);
+      LocalTask& task = AddTask(kind);
       for (const size_t sender : key_senders) task.inputs.push_back({sender, kFirstBundleOutput + index});
       AddResult();
     }
@@ -178,6 +184,8 @@ struct SnapshotJob::State {
         return RunDomainTask(database, context, domain_checks.at(task));
       case kSearch:
         return RunSearchTask(database, context);
+      case kHash:
+        return RunHashTask(database, context);
       default:
         return RunPublicTableTask(database, context);
     }
@@ -218,6 +226,8 @@ void SnapshotJob::RunTask(size_t task, const LocalTaskFiles& files, std::stop_to
     summary = RunMergeTask(context);
   } else if (description.kind == kKey) {
     summary = RunKeyTask(context);
+  } else if (description.kind == kCompare) {
+    summary = RunCompareTask(context);
   } else {
     RunWithDatabase(files.output_directory, stop_token,
                     [&](TaskDatabase& database) { summary = state_->RunSqlTask(task, database, context); });

@@ -14,6 +14,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ColumnSummary, max_length, value
                                                 magnitude_sum)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Snapshot, table, manifest, buckets, cluster_columns,
                                                 domain_hashes, key_counts, columns, append_count,
-                                                source_hashes, source_dates)
+                                                source_hashes, source_dates, has_all_source_hashes)
 
 }  // namespace tercet

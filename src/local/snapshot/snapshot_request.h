@@ -27,6 +27,8 @@ struct SnapshotRequest {
   std::map<std::string, Snapshot> domain_tables;  // the large public tables that domains refer to
   // If there are any, the job only searches for the rows that have them.
   SuspectFingerprints suspects;
+  // The job only finds the `files` that have a row which `base` lacks, or has less often.
+  bool compares_rows = false;
 };
 
 struct ManifestFloors {

@@ -134,11 +134,12 @@ SnapshotSpecification::SnapshotSpecification(const Catalog& catalog, SnapshotReq
   bucket_count = SharesSegments() ? request.base->buckets.size() : ChooseSnapshotBucketCount(*this);
   for (const NamedColumn& column : GetPositionalColumns(rules.table, GetAllColumnIndexes(rules.table)))
     columns.push_back({FormatStoredValue(column.name, column.type), column.type});
-  AddKeyChecks(*this);
+  if (!request.compares_rows) AddKeyChecks(*this);
   for (KeyCheck& check : key_checks) std::ranges::sort(check.columns);
-  if (key_checks.empty()) return;
-  const bool reads_base =
-      std::ranges::any_of(key_checks, [](const KeyCheck& check) { return !check.base_filter.empty(); });
+  if (key_checks.empty() && !request.compares_rows) return;
+  const bool reads_base = request.compares_rows || std::ranges::any_of(key_checks, [](const KeyCheck& check) {
+                            return !check.base_filter.empty();
+                          });
   const uint64_t checked_row_count = written_row_count + (reads_base ? CountBaseRows(request) : 0);
   key_task_count =
       std::max<size_t>(checked_row_count / kFingerprintsPerTask,

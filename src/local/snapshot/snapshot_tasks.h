@@ -55,6 +55,10 @@ TaskSummary RunDomainTask(TaskDatabase& database, const SnapshotTaskContext& con
 TaskSummary RunKeyTask(const SnapshotTaskContext& context);
 // Lists the rows of its sources that have suspect fingerprints. Throws UserError for one outside its domain.
 TaskSummary RunSearchTask(TaskDatabase& database, const SnapshotTaskContext& context);
+// Sends the hash of each row of its sources.
+TaskSummary RunHashTask(TaskDatabase& database, const SnapshotTaskContext& context);
+// Compares one partition of the hashes of each file's rows with those of the base's rows.
+TaskSummary RunCompareTask(const SnapshotTaskContext& context);
 // Reads the rows or the statistics of a public table from its inputs, which are all of its segments.
 TaskSummary RunPublicTableTask(TaskDatabase& database, const SnapshotTaskContext& context);
 

@@ -27,6 +27,7 @@ struct TaskSummary {
   SuspectFingerprints suspects;
   std::vector<KeyOccurrence> occurrences;
   RowHashesByFile row_hashes;
+  std::set<size_t> files_with_new_rows;  // indexes in SnapshotRequest::files
   // One of these two describes a public table.
   std::optional<std::vector<SqlRow>> public_rows;  // sorted
   std::optional<PublicTableStatistics> public_statistics;

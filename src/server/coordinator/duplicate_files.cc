@@ -6,6 +6,7 @@
 #include <set>
 
 #include "common/error.h"
+#include "local/snapshot/row_comparison.h"
 
 namespace tercet {
 namespace {
@@ -33,6 +34,20 @@ void CheckAppendedRows(const SnapshotRequest& request, const RowHashesByFile& ro
     CheckHashIsNew(request, hash, request.files.at(index).path + ": exactly these rows were");
   if (!row_hashes.empty())
     CheckHashIsNew(request, SumRowHashes(row_hashes), "exactly the rows of these files were");
+}
+
+void CheckUnlistedRows(const Catalog& catalog, const SnapshotRequest& request,
+                       const SnapshotJobRunner& run_job) {
+  // The check of a unique key has refused any repeated row.
+  if (!request.base || request.base->has_all_source_hashes ||
+      !catalog.federation.tables.at(request.table).unique_keys.empty())
+    return;
+  const std::optional<std::string> path = FindContainedFile(catalog, request, run_job);
+  if (!path) return;
+  throw UserError(fmt::format(
+      "{}: each of these rows was already added to {}, so nothing is appended; an earlier release did not "
+      "record from which files. If they are new rows with equal values, state --allow-duplicate-files",
+      *path, request.table));
 }
 
 std::vector<std::string> CompareFileRows(const std::vector<SourceFile>& files,

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "local/snapshot/row_hashes.h"
-#include "local/snapshot/snapshot_request.h"
+#include "local/snapshot/snapshot_builder.h"
 #include "server/api/user_protocol.h"
 
 namespace tercet {
@@ -14,6 +14,10 @@ namespace tercet {
 // the segment lists of earlier releases, which have no hashes of rows.
 void CheckAppendedBytes(const SnapshotRequest& request);
 void CheckAppendedRows(const SnapshotRequest& request, const RowHashesByFile& row_hashes);
+// If `request.base` does not list all of its files: throws UserError if it has every row of a file of
+// `request`.
+void CheckUnlistedRows(const Catalog& catalog, const SnapshotRequest& request,
+                       const SnapshotJobRunner& run_job);
 
 // Returns a warning for each file that has the rows, but not the bytes, of another one. Throws UserError if
 // they have one relative path on two workers. `sources` is parallel to `files`.

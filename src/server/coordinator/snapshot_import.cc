@@ -207,12 +207,17 @@ class TableImporter {
                                           context_.federation.tables.at(request_.table).max_age_days),
                         std::back_inserter(result_.warnings));
     }
-    BuiltSnapshot built = BuildSnapshot(MakeCatalog(context_.federation, catalog), job_request,
-                                        {CollectPublishedBounds(context_, record), request_.pinned_manifest},
-                                        WorkerJobRunner{job_context, catalog, replicas_.GetWorkers(),
-                                                        reservation_, timeout_, stores_segments});
+    const Catalog job_catalog = MakeCatalog(context_.federation, catalog);
+    const WorkerJobRunner runner{job_context,  catalog,  replicas_.GetWorkers(),
+                                 reservation_, timeout_, stores_segments};
+    BuiltSnapshot built =
+        BuildSnapshot(job_catalog, job_request,
+                      {CollectPublishedBounds(context_, record), request_.pinned_manifest}, runner);
     if (request_.allows_duplicate_files) return built;
-    if (request_.is_append) CheckAppendedRows(job_request, built.row_hashes);
+    if (request_.is_append) {
+      CheckAppendedRows(job_request, built.row_hashes);
+      CheckUnlistedRows(job_catalog, job_request, runner);
+    }
     std::ranges::move(CompareFileRows(job_request.files, sources_, built.row_hashes),
                       std::back_inserter(result_.warnings));
     return built;
@@ -237,12 +242,6 @@ class TableImporter {
     }
     StoredList list = replicas_.RequireSegments(context_, *previous_, reservation_);
     base_history_ = list.history;
-    if (list.is_history_inferred && request_.is_append && !request_.allows_duplicate_files) {
-      result_.warnings.push_back(
-          fmt::format("an earlier release added the kept rows of {}, so a repeated file may not be "
-                      "recognized; check the row count",
-                      request_.table));
-    }
     return std::move(list.snapshot);
   }
 

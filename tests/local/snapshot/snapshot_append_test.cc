@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "common/error.h"
+#include "local/snapshot/row_comparison.h"
 #include "local/snapshot/snapshot_json.h"
 #include "tests/local/support/example_federation.h"
 #include "tests/local/support/sql_batch.h"
@@ -148,6 +149,49 @@ TEST_F(SnapshotAppendTest, RewritesASmallerBaseAndOneOfVersion2) {
   base.columns.clear();
   base.key_counts.clear();
   EXPECT_EQ(AppendRows(SelectSales(20'000, 20'001), {}, base).append_count, 0);
+}
+
+TEST_F(SnapshotAppendTest, LacksSourceHashesUntilAFullLoad) {
+  Snapshot base = AppendRows(SelectSales(9000, 9001));
+  EXPECT_TRUE(base.has_all_source_hashes);
+  base.has_all_source_hashes = false;
+  EXPECT_FALSE(AppendRows(SelectSales(9001, 9002), {}, base).has_all_source_hashes);
+  federation_.AddSnapshot({.table = "sales", .owner = "a", .base = GetSnapshot(), .rewrites_base = true});
+  EXPECT_FALSE(GetSnapshot().has_all_source_hashes);
+  federation_.AddQuery("sales", "a", SelectSales(0, 10));
+  EXPECT_TRUE(ParseSnapshot(SerializeSnapshot(GetSnapshot())).has_all_source_hashes);
+}
+
+TEST_F(SnapshotAppendTest, FindsAFileWhoseRowsTheBaseContains) {
+  SnapshotRequest request{.table = "sales",
+                          .owner = "a",
+                          .worker_count = 4,
+                          .base = AppendRows(SelectSales(10'000, 10'500, "3"), {{kDayColumn, {3}}})};
+  SegmentStore store(federation_.GetStore().GetSegmentPath(ListSegments(GetSnapshot())[0].id).parent_path());
+  size_t job_count = 0;
+  const auto find_file = [&](const std::vector<std::string>& queries) {
+    request.files.clear();
+    for (const std::string& query : queries) {
+      const std::filesystem::path path = directory_.GetPath() / fmt::format("{}.csv", request.files.size());
+      connection_.Execute(fmt::format("COPY ({}) TO {}", query, QuoteString(path.string())));
+      request.files.push_back(InspectSourceFile(federation_.GetCatalog().federation.tables.at("sales"), path,
+                                                {}, {.reads_unique_ranges = true}));
+    }
+    return FindContainedFile(federation_.GetCatalog(), request,
+                             [&](const auto& job) {
+                               ++job_count;
+                               return MakeInProcessRunner(store, directory_.GetPath())(job);
+                             })
+        .value_or("");
+  };
+  EXPECT_EQ(find_file({SelectSales(0, 0), SelectSales(0, 100, "10")}), "");
+  EXPECT_EQ(job_count, 0);
+  EXPECT_THAT(find_file({SelectSales(8994, 9001), SelectSales(4, 13)}), HasSubstr("1.csv"));
+  EXPECT_THAT(find_file({SelectSales(10'000, 10'500, "3")}), HasSubstr("0.csv"));
+  EXPECT_EQ(find_file({SelectSales(2, 5)}), "");  // the row of day 3 is deleted
+  EXPECT_EQ(find_file({SelectSales(4, 6) + " UNION ALL " + SelectSales(5, 6)}), "");
+  request.base.value().columns.clear();
+  EXPECT_THAT(find_file({SelectSales(4, 6, "10"), SelectSales(4, 6)}), HasSubstr("1.csv"));
 }
 
 }  // namespace

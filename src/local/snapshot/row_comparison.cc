@@ -1,0 +1,101 @@
+#include "local/snapshot/row_comparison.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "common/error.h"
+#include "local/columnar/key_fingerprints.h"
+#include "local/snapshot/snapshot_tasks.h"
+#include "local/snapshot/source_integrity.h"
+#include "local/snapshot/table_columns.h"
+
+namespace tercet {
+namespace {
+
+constexpr size_t kHashesPerSection = 1 << 20;
+constexpr const char* kBaseSection = "base";
+
+std::string GetFileSection(size_t file_index) { return fmt::format("file_{}", file_index); }
+
+// Adds the hashes of the rows of the FROM item `source` to `bundles`, under the name `section`.
+void SendRowHashes(TaskDatabase& database, const SnapshotSpecification& specification,
+                   const std::string& source, const std::string& section, std::vector<Bundle>& bundles) {
+  std::vector<std::string> items(specification.columns.size());
+  std::ranges::transform(specification.columns, items.begin(), &TaskColumn::sql);
+  ResultStream stream =
+      database.GetConnection().StreamQuery(fmt::format("SELECT {} FROM {}", JoinSql(items), source));
+  Fingerprints hashes;
+  while (const std::optional<ResultBatch> batch = stream.ReadBatch()) {
+    for (const uint64_t hash : HashEachRow(*batch, items.size()))
+      hashes.push_back(static_cast<int64_t>(hash));
+    if (hashes.size() >= kHashesPerSection)
+      SendFingerprints(std::exchange(hashes, {}), /*removes_duplicates=*/false, section, bundles);
+  }
+  SendFingerprints(hashes, /*removes_duplicates=*/false, section, bundles);
+}
+
+bool HasNewDate(const SourceFile& file, const Snapshot& base) {
+  return !base.columns.empty() && std::ranges::any_of(file.date_ranges, [&](const auto& entry) {
+    const auto [first_date, last_date] = base.columns.at(entry.first).range;
+    return entry.second.first < first_date || entry.second.second > last_date;
+  });
+}
+
+}  // namespace
+
+TaskSummary RunHashTask(TaskDatabase& database, const SnapshotTaskContext& context) {
+  const SnapshotSpecification& specification = context.specification;
+  std::vector<Bundle> bundles(specification.key_task_count);
+  for (const FileRange& range : context.sources.file_ranges) {
+    const SourceFile& file = specification.request.files[range.file];
+    CheckFileUnchanged(file.path, file.version);
+    ReportReadErrors(file.path, [&] {
+      SendRowHashes(database, specification,
+                    FormatSourceRows(database, specification.rules.table, file, range.rows),
+                    GetFileSection(range.file), bundles);
+    });
+    CheckFileUnchanged(file.path, file.version);
+  }
+  if (!context.sources.segments.empty())
+    SendRowHashes(database, specification, context.FormatSegmentRows(), kBaseSection, bundles);
+  context.WriteBundles(bundles);
+  return {};
+}
+
+TaskSummary RunCompareTask(const SnapshotTaskContext& context) {
+  std::vector<Bundle> bundles(context.files.inputs.size());
+  std::ranges::transform(context.files.inputs, bundles.begin(), ReadBundle);
+  const auto receive_sorted_hashes = [&](const std::string& section) {
+    ThrowIfStopped(context.stop_token);
+    Fingerprints hashes = ReceiveFingerprints(section, bundles);
+    std::ranges::sort(hashes);
+    return hashes;
+  };
+  const Fingerprints base_hashes = receive_sorted_hashes(kBaseSection);
+  TaskSummary summary;
+  for (size_t index = 0; index < context.specification.request.files.size(); ++index) {
+    if (!std::ranges::includes(base_hashes, receive_sorted_hashes(GetFileSection(index))))
+      summary.files_with_new_rows.insert(index);
+  }
+  return summary;
+}
+
+std::optional<std::string> FindContainedFile(const Catalog& catalog, SnapshotRequest request,
+                                             const SnapshotJobRunner& run_job) {
+  std::erase_if(request.files, [&](const SourceFile& file) {
+    return file.row_count == 0 || !request.base || HasNewDate(file, *request.base);
+  });
+  if (request.files.empty()) return std::nullopt;
+  request.compares_rows = true;
+  std::set<size_t> files_with_new_rows;
+  for (TaskSummary& summary : run_job(std::make_shared<const SnapshotJob>(catalog, request)))
+    files_with_new_rows.merge(summary.files_with_new_rows);
+  for (size_t index = 0; index < request.files.size(); ++index) {
+    if (!files_with_new_rows.contains(index)) return request.files[index].path;
+  }
+  return std::nullopt;
+}
+
+}  // namespace tercet

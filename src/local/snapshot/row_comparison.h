@@ -1,0 +1,16 @@
+// Finds a file whose rows a snapshot has already, by a job that reads the snapshot's segments.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "local/snapshot/snapshot_builder.h"
+
+namespace tercet {
+
+// The path of the first non-empty file of `request` of which `request.base` has each row at least as often.
+// Rows are compared by 64-bit hashes. No job runs if each file has a date outside the base's range.
+std::optional<std::string> FindContainedFile(const Catalog& catalog, SnapshotRequest request,
+                                             const SnapshotJobRunner& run_job);
+
+}  // namespace tercet
