@@ -126,20 +126,16 @@ void QueryJob::RunTask(size_t task, const LocalTaskFiles& files, std::stop_token
                     stop_token);
     return;
   }
-  const auto check_segments = [&] {
-    auto path = files.segments.begin();
-    for (const std::string& table : ListSegmentTables(state_->plan, position)) {
-      for (const Segment& segment : state_->plan.data.snapshots.at(table).buckets[position.task])
-        CheckSegmentFile(*path++, segment);
-    }
-  };
-  check_segments();
-  RunWithDatabase(
-      files.output_directory, stop_token,
-      [&](TaskDatabase& database) { RunSqlTask(database, state_->plan, position, files); },
-      ChooseLimits(state_->plan, position, files));
-  // A segment that was damaged meanwhile may have given wrong rows, or an error that seems to be the data's.
-  check_segments();
+  std::vector<Segment> segments;
+  for (const std::string& table : ListSegmentTables(state_->plan, position))
+    std::ranges::copy(state_->plan.data.snapshots.at(table).buckets[position.task],
+                      std::back_inserter(segments));
+  ReadVerifiedSegments(files.segments, segments, [&] {
+    RunWithDatabase(
+        files.output_directory, stop_token,
+        [&](TaskDatabase& database) { RunSqlTask(database, state_->plan, position, files); },
+        ChooseLimits(state_->plan, position, files));
+  });
 }
 
 std::vector<size_t> QueryJob::GetLayouts() const {

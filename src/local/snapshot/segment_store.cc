@@ -3,11 +3,13 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <fstream>
 #include <functional>
 
 #include "common/crypto.h"
 #include "common/error.h"
+#include "local/snapshot/source_integrity.h"
 
 namespace tercet {
 namespace {
@@ -51,6 +53,31 @@ void CheckSegmentFile(const std::filesystem::path& file, const Segment& segment)
   if (segment.checksum != 0 ? ComputeSegmentChecksum(file) != segment.checksum
                             : ComputeSegmentId(file) != segment.id)
     throw EnvironmentError(fmt::format("{} does not match its checksum", file.string()));
+}
+
+void ReadVerifiedSegments(const std::vector<std::filesystem::path>& files,
+                          const std::vector<Segment>& segments, const std::function<void()>& read_files) {
+  Check(files.size() == segments.size(), "files is not parallel to segments");
+  std::vector<std::string> versions(files.size());
+  std::ranges::transform(files, versions.begin(), GetFileVersion);
+  const auto check_files = [&] {
+    for (size_t index = 0; index < files.size(); ++index) {
+      CheckSegmentFile(files[index], segments[index]);
+      // A repair restores the checksum, but not the version.
+      if (GetFileVersion(files[index]) != versions[index])
+        throw EnvironmentError(fmt::format("{} changed while it was read", files[index].string()));
+    }
+  };
+  check_files();
+  try {
+    read_files();
+  } catch (const EnvironmentError&) {
+    throw;
+  } catch (const std::exception&) {
+    check_files();
+    throw;
+  }
+  check_files();
 }
 
 SegmentStore::SegmentStore(std::filesystem::path directory, FileSystem& file_system)

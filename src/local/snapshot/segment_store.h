@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -16,6 +17,10 @@ std::string ComputeSegmentId(const std::filesystem::path& file);
 uint64_t ComputeSegmentChecksum(const std::filesystem::path& file);
 // Throws EnvironmentError unless `file` has the content of `segment`.
 void CheckSegmentFile(const std::filesystem::path& file, const Segment& segment);
+// Calls `read_files` between two checks of `files`, which is parallel to `segments`. Throws EnvironmentError,
+// also in place of another exception, if a file was damaged or replaced meanwhile.
+void ReadVerifiedSegments(const std::vector<std::filesystem::path>& files,
+                          const std::vector<Segment>& segments, const std::function<void()>& read_files);
 
 // Thread-safe. Every method throws EnvironmentError if the disk fails or `id` is malformed.
 class SegmentStore {

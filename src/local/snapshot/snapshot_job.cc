@@ -215,8 +215,6 @@ void SnapshotJob::RunTask(size_t task, const LocalTaskFiles& files, std::stop_to
   Check(files.inputs.size() == description.inputs.size() &&
             files.segments.size() == description.segments.size(),
         "files is not parallel to the task's inputs and segments");
-  for (size_t index = 0; index < files.segments.size(); ++index)
-    CheckSegmentFile(files.segments[index], state_->sources[task].segments[index]);
   if (std::error_code error; !std::filesystem::create_directories(files.output_directory, error) && error)
     throw EnvironmentError(
         fmt::format("cannot create {}: {}", files.output_directory.string(), error.message()));
@@ -229,8 +227,10 @@ void SnapshotJob::RunTask(size_t task, const LocalTaskFiles& files, std::stop_to
   } else if (description.kind == kCompare) {
     summary = RunCompareTask(context);
   } else {
-    RunWithDatabase(files.output_directory, stop_token,
-                    [&](TaskDatabase& database) { summary = state_->RunSqlTask(task, database, context); });
+    ReadVerifiedSegments(files.segments, context.sources.segments, [&] {
+      RunWithDatabase(files.output_directory, stop_token,
+                      [&](TaskDatabase& database) { summary = state_->RunSqlTask(task, database, context); });
+    });
   }
   GetSystemFileSystem()
       .OpenForWriting(GetOutputPath(files.output_directory, kSummaryOutput), WriteMode::kTruncate)

@@ -44,5 +44,22 @@ TEST_F(SegmentStoreTest, DetectsAndReplacesACorruptSegment) {
   EXPECT_TRUE(store_.VerifySegment(id_));
 }
 
+TEST(ReadVerifiedSegmentsTest, DetectsDamageThatIsRepairedOrCausesAnError) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.GetPath() / "segment";
+  WriteFileAtomically(path, "rows");
+  const Bucket segments = {{.checksum = ComputeSegmentChecksum(path)}};
+  const auto reject_rows = [] { throw UserError("a value is out of range"); };
+  EXPECT_NO_THROW(ReadVerifiedSegments({path}, segments, [] {}));
+  EXPECT_THROW(ReadVerifiedSegments({path}, segments, reject_rows), UserError);
+  EXPECT_THROW(ReadVerifiedSegments({path}, segments, [&] { WriteFileAtomically(path, "rows"); }),
+               EnvironmentError);
+  const auto read_damaged_rows = [&] {
+    WriteFileAtomically(path, "r0ws");
+    reject_rows();
+  };
+  EXPECT_THROW(ReadVerifiedSegments({path}, segments, read_damaged_rows), EnvironmentError);
+}
+
 }  // namespace
 }  // namespace tercet
