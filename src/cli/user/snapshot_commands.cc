@@ -13,6 +13,7 @@
 #include "server/answers/value_text.h"
 #include "server/api/api_json.h"
 #include "server/api/request_validation.h"
+#include "server/api/table_layout.h"
 
 namespace tercet {
 namespace {
@@ -153,6 +154,17 @@ std::vector<AddSnapshotRequest> MakeAddRequests(const AddOptions& options, const
   return requests;
 }
 
+void DeliverTables(const AddOptions& options, Client& client,
+                   std::chrono::steady_clock::time_point start_time) {
+  const std::vector<AddSnapshotRequest> requests = MakeAddRequests(options, client);
+  const std::vector<AddedSnapshot> added = client.AddSnapshots(requests, start_time);
+  for (size_t index = 0; index < added.size(); ++index)
+    PrintAddedSnapshot(client.GetFederation(), requests[index], added[index]);
+  if (!options.retention || options.request.is_dry_run) return;
+  for (const AddSnapshotRequest& request : requests)
+    PruneSnapshots(client, request.table, *options.retention, /*is_dry_run=*/false);
+}
+
 void RunAdd(const AddOptions& options) {
   const auto start_time = std::chrono::steady_clock::now();
   if (options.table_directories.empty() && options.request.table.empty())
@@ -161,14 +173,19 @@ void RunAdd(const AddOptions& options) {
     throw UserError("name the snapshot's files, or pass --empty for a snapshot without rows");
   }
   if (!options.request.business_date.empty()) ParseIsoDate(options.request.business_date);
-  const std::unique_ptr<Client> client = options.client.MakeClient();
-  const std::vector<AddSnapshotRequest> requests = MakeAddRequests(options, *client);
-  const std::vector<AddedSnapshot> added = client->AddSnapshots(requests, start_time);
-  for (size_t index = 0; index < added.size(); ++index)
-    PrintAddedSnapshot(client->GetFederation(), requests[index], added[index]);
-  if (!options.retention || options.request.is_dry_run) return;
-  for (const AddSnapshotRequest& request : requests)
-    PruneSnapshots(*client, request.table, *options.retention, /*is_dry_run=*/false);
+  std::unique_ptr<Client> client = options.client.MakeClient();
+  while (true) {
+    try {
+      DeliverTables(options, *client, start_time);
+      return;
+    } catch (const UserError& error) {
+      if (!std::string_view(error.what()).starts_with(kLayoutMismatchMessage)) throw;
+      // If a policy was adopted meanwhile, the tables and columns are resolved again under it.
+      const std::string policy_hash = client->GetFederation().policy_hash;
+      client = options.client.MakeClient();
+      if (client->GetFederation().policy_hash == policy_hash) throw;
+    }
+  }
 }
 
 void RunPrune(const PruneOptions& options) {

@@ -338,10 +338,9 @@ void CheckClientSchema(const CoordinatorContext& context, const std::vector<Snap
             ? !requests.front().covers_all_tables || !CanPublish(table, context.organization)
             : !request->table_layout.empty() && DescribeTableLayout(table).starts_with(request->table_layout))
       continue;
-    throw UserError(
-        fmt::format("the client's federation file or schema differs from the coordinator's in table {}; copy "
-                    "the coordinator's files, or repeat the command if the policy has just changed",
-                    name));
+    throw UserError(fmt::format(
+        "{} in table {}; copy the coordinator's files, or repeat the command if the policy has just changed",
+        kLayoutMismatchMessage, name));
   }
 }
 
