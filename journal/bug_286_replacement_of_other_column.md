@@ -4,8 +4,8 @@
 
 **Cause.** Tercet does not know which column holds the business date.
 
-**Fix.** If a replacement stands in for a missing correction and the table has several date columns, the command warns and names the date. A refusal would leave such a table no way to add the correction.
+**Fix.** The correction shows the column: its last value there is the corrected date. A replacement by another column is refused, and the error names the right one. The first fix only warned. The warning remains if the correction is pruned, or if several columns or none end with that date. The snapshot then has exactly the rows that `--replace` promises.
 
 **Tests.** `replacement_of_other_column`.
 
-**Cost.** None.
+**Cost.** One segment list is read per missing correction.

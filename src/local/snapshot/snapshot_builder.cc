@@ -169,10 +169,18 @@ bool AreAllDatesReplaced(const DateRanges& ranges, const DatesByColumn& replaced
   });
 }
 
-// Whether `request` is a replacement whose files may have rows within `ranges`.
+bool MayOverlapDates(const SourceFile& file, const DateRanges& ranges) {
+  return file.row_count > 0 && std::ranges::any_of(ranges, [&](const auto& entry) {
+           const auto range = file.date_ranges.find(entry.first);
+           return range == file.date_ranges.end() ||
+                  (range->second.first <= entry.second.second && entry.second.first <= range->second.second);
+         });
+}
+
+// Whether the files of `request` may have rows within `ranges`.
 bool MayCorrectDates(const SnapshotRequest& request, const DateRanges& ranges) {
-  if (request.replaced_dates.empty()) return false;
   return std::ranges::any_of(request.files, [&](const SourceFile& file) {
+    if (request.replaced_dates.empty()) return MayOverlapDates(file, ranges);
     return file.row_count > 0 && std::ranges::any_of(request.replaced_dates, [&](const auto& entry) {
              if (!ranges.contains(entry.first) || !file.date_ranges.contains(entry.first)) return true;
              const auto [first, last] = ranges.at(entry.first);
@@ -183,7 +191,7 @@ bool MayCorrectDates(const SnapshotRequest& request, const DateRanges& ranges) {
   });
 }
 
-// Omits the hash of a source whose rows are all deleted, unless a replacement supplies rows for its dates.
+// Omits the hash of a source whose rows are all deleted, unless a delivery supplies rows for its dates.
 void RecordSources(const SnapshotRequest& request, const RowHashesByFile& row_hashes, Snapshot& snapshot) {
   snapshot.has_all_source_hashes =
       !request.base || request.base->has_all_source_hashes || CountSnapshotRows(*request.base) == 0;

@@ -22,6 +22,25 @@ bool HasLaterSnapshot(const CoordinatorContext& context, const DeliveryRecord& d
   });
 }
 
+// The column of the business date is one whose last value in `correction` is its `date`. Throws UserError if
+// there is one, and `entry` replaces that date in another.
+void CheckReplacedColumn(const TableDefinition& table, const SnapshotImport& entry,
+                         const Snapshot& correction, const std::string& date) {
+  std::string expected_name;
+  for (size_t column = 0; column < correction.columns.size(); ++column) {
+    if (table.columns.at(column).type.kind != TypeKind::kDate ||
+        correction.columns[column].range.second != ParseIsoDate(date))
+      continue;
+    if (entry.replaced_dates.contains(column)) return;
+    expected_name = table.columns[column].name;
+  }
+  if (expected_name.empty()) return;
+  throw UserError(
+      fmt::format("the kept rows of {0} lack the correction for {1}, whose column {2} ends with that date; "
+                  "first add the corrected rows with --replace {2}={1}, or add all rows",
+                  table.name, date, expected_name));
+}
+
 }  // namespace
 
 DeliveryCommitter::DeliveryCommitter(const CoordinatorContext& context, SnapshotReplicas& replicas,
@@ -70,27 +89,31 @@ DeliveryHistory DeliveryCommitter::LoadHistory(const LoggedSnapshot& latest, con
 // Such a correction was accepted while another snapshot was the latest, which has been dropped since.
 std::vector<std::string> DeliveryCommitter::CheckCorrections(const SnapshotImport& entry,
                                                              const LoggedSnapshot& base) const {
-  const std::set<std::string> dates = context_.log.ReadState([&](const LogState& state) {
-    std::set<std::string> later_dates;
+  const auto corrections = context_.log.ReadState([&](const LogState& state) {
+    std::map<std::string, LoggedSnapshot> later_snapshots;  // the last of each date
     const DeliveryOrder& order = state.GetDeliveryOrder(base.record->table, base.owner);
     for (const auto& [version, snapshot] : state.GetSnapshots()) {
       if (snapshot.log_index > base.log_index && order.HasDelivery(version) &&
           !snapshot.record->business_date.empty())
-        later_dates.insert(snapshot.record->business_date);
+        later_snapshots[snapshot.record->business_date] = snapshot;
     }
-    return later_dates;
+    return later_snapshots;
   });
   const std::string base_date = GetSortDate(context_, base);
   const bool has_several_date_columns =
       std::ranges::count_if(context_.federation.tables.at(entry.table).columns,
                             [](const ColumnDefinition& column) { return IsTemporal(column.type); }) > 1;
   std::vector<std::string> warnings;
-  for (const std::string& date : dates) {
+  for (const auto& [date, correction] : corrections) {
     const bool is_replaced =
         std::ranges::any_of(std::views::values(entry.replaced_dates),
                             [&](const std::set<int64_t>& days) { return days.contains(ParseIsoDate(date)); });
     if (date >= base_date || !KeepsDate(LoadHistory(base, date), date)) continue;
     if (is_replaced && has_several_date_columns) {
+      if (!correction.is_dropped && correction.policy_hashes.contains(context_.federation.policy_hash) &&
+          !replicas_.GetHealth().lost_snapshot_ids.contains(correction.record->snapshot_id))
+        CheckReplacedColumn(context_.federation.tables.at(entry.table), entry,
+                            replicas_.LoadList(correction).snapshot, date);
       warnings.push_back(
           fmt::format("the kept rows of {} lack the correction for {}; this delivery restores it only if "
                       "--replace names the column of the business date",

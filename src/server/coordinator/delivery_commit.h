@@ -24,7 +24,7 @@ class DeliveryCommitter {
  private:
   bool IsConflict(const SnapshotImport& entry, const LoggedSnapshot& snapshot) const;
   // Throws UserError if `base` keeps the rows of a date that has been delivered again since, and which
-  // `entry` does not replace. Returns a warning if `entry` may replace it in the wrong column.
+  // `entry` does not replace. Returns a warning if several columns may hold that date.
   std::vector<std::string> CheckCorrections(const SnapshotImport& entry, const LoggedSnapshot& base) const;
   // Of the table's `latest` snapshot, for the check of a delivery for the earlier `date`.
   DeliveryHistory LoadHistory(const LoggedSnapshot& latest, const std::string& date) const;

@@ -1,6 +1,6 @@
 """`--replace` of another DATE column passes the check of bug 217, and later nights lack a correction."""
 
-from support import Federation, check_rows, check_success, is_refusal
+from support import CommandResult, Federation, check_condition, check_rows, check_success, is_refusal
 from undated_change import FIRST, SECOND, THIRD
 
 
@@ -8,7 +8,7 @@ def select_row(day: str, value_day: str, amount: int) -> str:
     return f"SELECT DATE '{day}' AS day, DATE '{value_day}' AS value_day, {amount} AS amount"
 
 
-def check_replacement(federation: Federation, value_day: str) -> None:
+def check_replacement(federation: Federation, value_day: str) -> CommandResult:
     schema = "CREATE TABLE t (day DATE, value_day DATE, amount BIGINT);"
     federation.start_nodes(schema, '[tables.t]\nowners = ["b"]\n')
     federation.load_table("b", "t", select_row(FIRST, THIRD, 1), "--as-of", FIRST)
@@ -22,6 +22,7 @@ def check_replacement(federation: Federation, value_day: str) -> None:
     result = federation.add_snapshot("b", "t", file_name, *options)
     if not is_refusal(result, "--replace") and FIRST not in result.stderr:
         check_rows(federation.run_approved_sql("SELECT sum(amount) FROM t", ["b"]), [["5310"]])
+    return result
 
 
 def case_replacement_of_other_column(federation: Federation) -> None:
@@ -32,3 +33,13 @@ def case_replacement_of_other_column(federation: Federation) -> None:
 def case_control_other_date(federation: Federation) -> None:
     """A replacement of another date is refused."""
     check_replacement(federation, SECOND)
+
+
+def case_refusal_names_column_of_business_date(federation: Federation) -> None:
+    """The replacement by another column is refused, and succeeds after the one that the error names."""
+    result = check_replacement(federation, FIRST)
+    check_condition(is_refusal(result, f"--replace day={FIRST}"), "a refusal", result)
+    federation.load_table("b", "t", select_row(FIRST, THIRD, 5000), "--replace", f"day={FIRST}")
+    options = ["--as-of", THIRD, "--replace", f"value_day={FIRST}"]
+    federation.load_table("b", "t", select_row(THIRD, FIRST, 300), *options)
+    check_rows(federation.run_approved_sql("SELECT sum(amount) FROM t", ["b"]), [["5310"]])
