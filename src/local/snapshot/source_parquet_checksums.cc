@@ -8,6 +8,7 @@
 #include <map>
 #include <optional>
 
+#include "common/encoding.h"
 #include "common/error.h"
 #include "local/columnar/thrift_compact.h"
 #include "local/snapshot/table_columns.h"
@@ -30,6 +31,7 @@ constexpr int64_t kIsCompressedField = GetNestedFieldId(8, 7);
 enum PageType { kDataPage = 0, kIndexPage = 1, kDictionaryPage = 2, kDataPageV2 = 3 };
 
 constexpr int64_t kBufferBytes = 64 << 10;
+constexpr uint32_t kMinFooterBytes = 16;
 
 uint32_t ComputeChecksum(std::istream& file, int64_t byte_count) {
   std::string buffer(kBufferBytes, '\0');
@@ -65,7 +67,8 @@ std::optional<int64_t> CountPageValues(const std::map<int64_t, int64_t>& header)
   return is_valid && is_consistent ? std::optional(value_count) : std::nullopt;
 }
 
-bool IsChunkIntact(std::istream& file, int64_t file_size, int64_t offset, int64_t value_count) {
+// Advances `offset` to the end of the chunk.
+bool IsChunkIntact(std::istream& file, int64_t file_size, int64_t& offset, int64_t value_count) {
   while (value_count > 0) {
     const std::map<int64_t, int64_t> header = ReadThriftStruct(file.seekg(offset));
     const std::optional<int64_t> page_value_count = CountPageValues(header);
@@ -80,6 +83,26 @@ bool IsChunkIntact(std::istream& file, int64_t file_size, int64_t offset, int64_
   return value_count == 0;
 }
 
+// Whether a footer and the start of another file follow `data_end`. A file ends with its footer's length and
+// the magic number with which it starts.
+bool HasFileBoundary(std::istream& file, int64_t file_size, int64_t data_end) {
+  constexpr std::string_view kMagicNumbers = "PAR1PAR1";
+  constexpr size_t kLengthBytes = sizeof(uint32_t);
+  constexpr int64_t kOverlapBytes = kLengthBytes + kMagicNumbers.size();
+  for (int64_t offset = data_end; offset < file_size; offset += kBufferBytes - kOverlapBytes) {
+    std::string buffer(std::min(kBufferBytes, file_size - offset), '\0');
+    file.seekg(offset).read(buffer.data(), std::ssize(buffer));
+    for (size_t index = buffer.find(kMagicNumbers, kLengthBytes); index != std::string::npos;
+         index = buffer.find(kMagicNumbers, index + 1)) {
+      const auto footer_bytes =
+          BinaryReader(std::string_view(buffer).substr(index - kLengthBytes)).ReadInteger<uint32_t>();
+      if (footer_bytes >= kMinFooterBytes && footer_bytes <= offset - data_end + index - kLengthBytes)
+        return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 void VerifyPageChecksums(TaskDatabase& database, const std::filesystem::path& path) {
@@ -90,14 +113,24 @@ void VerifyPageChecksums(TaskDatabase& database, const std::filesystem::path& pa
       QuoteInputPath(path)));
   std::ifstream file(path, std::ios::binary);
   const auto file_size = static_cast<int64_t>(std::filesystem::file_size(path));
+  int64_t data_end = 0;
   for (const SqlRow& chunk : chunks.rows) {
-    if (IsChunkIntact(file, file_size, std::get<BigInt>(chunk[1]).get_si(),
-                      std::get<BigInt>(chunk[2]).get_si()))
+    int64_t offset = std::get<BigInt>(chunk[1]).get_si();
+    if (IsChunkIntact(file, file_size, offset, std::get<BigInt>(chunk[2]).get_si())) {
+      data_end = std::max(data_end, offset);
       continue;
+    }
     if (!file.is_open() || file.bad()) throw EnvironmentError("cannot read " + path.string());
     throw UserError(fmt::format("{}: a page of column {} is corrupt; export or copy the file again",
                                 path.string(), std::get<std::string>(chunk[0])));
   }
+  // The offsets in the last footer of a concatenation can address valid pages of its first part.
+  if (HasFileBoundary(file, file_size, data_end)) {
+    throw UserError(
+        fmt::format("{}: the file is a concatenation of Parquet files; add each part as a file of its own",
+                    path.string()));
+  }
+  if (!file) throw EnvironmentError("cannot read " + path.string());
 }
 
 }  // namespace tercet

@@ -9,7 +9,8 @@
 namespace tercet {
 
 // Throws UserError naming `path` and the column if a page's header is malformed or its CRC-32 is wrong, and
-// DuckDbError if the footer is unreadable. Of a page without a checksum it reads only the header.
+// DuckDbError if the footer is unreadable. Of a page without a checksum it reads only the header. Also throws
+// UserError for a concatenation of files.
 void VerifyPageChecksums(TaskDatabase& database, const std::filesystem::path& path);
 
 }  // namespace tercet

@@ -109,7 +109,17 @@ ParquetSourceReader::ParquetSourceReader(TaskDatabase& database, const TableDefi
     if (count == 1) {
       columns_.push_back(file_columns.find(name)->second);
     } else if (count == 0 && file.partition_values.contains(name)) {
-      columns_.push_back({column.name, FormatPartitionValue(file.partition_values.at(name)), kVarcharType});
+      // fastparquet does not encode the names of the partition directories that it creates.
+      const std::string pattern =
+          fmt::format(R"re((?i)"partition_columns": \[[^\]]*"name": "\Q{}\E")re", name);
+      const bool is_literal =
+          HasMetadata("parquet_file_metadata", "created_by LIKE 'fastparquet%'") &&
+          HasMetadata(
+              "parquet_kv_metadata",
+              fmt::format(R"(key = 'pandas' AND regexp_matches(replace(value::VARCHAR, '\x22', '"'), {}))",
+                          QuoteString(pattern)));
+      columns_.push_back(
+          {column.name, FormatPartitionValue(file.partition_values.at(name), !is_literal), kVarcharType});
     } else {
       throw UserError(fmt::format("{}: column {} is {}; the file has the columns {:.1000}", file.path,
                                   column.name, count == 0 ? "missing" : "repeated", JoinSql(names)));

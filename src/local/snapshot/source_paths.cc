@@ -18,7 +18,9 @@ namespace fs = std::filesystem;
 
 constexpr std::array kMarkerPatterns = {"_SUCCESS",   "_metadata",    "_common_metadata",
                                         "_started_*", "_committed_*", "*_$folder$"};
-constexpr std::array kTableLogNames = {"_delta_log", "_spark_metadata", ".hoodie"};
+// Hudi also marks each partition, whose name need not be COLUMN=VALUE.
+constexpr std::array kTableLogNames = {"_delta_log", "_spark_metadata", ".hoodie",
+                                       ".hoodie_partition_metadata", ".hoodie_partition_metadata.parquet"};
 
 bool IsMarker(const std::string& name) {
   return std::ranges::any_of(kMarkerPatterns,
@@ -34,10 +36,14 @@ fs::file_type GetFileType(const fs::path& path) {
   return type;
 }
 
-// The log is in the table's directory, above those of its partitions.
+// The log and `_temporary` are in the table's directory, above those of its partitions.
 void CheckTableLog(fs::path directory) {
   for (directory = (fs::absolute(directory) / "").lexically_normal().parent_path();;
        directory = directory.parent_path()) {
+    if (GetFileType(directory / "_temporary") != fs::file_type::not_found) {
+      throw UserError(fmt::format("{} has the subdirectory _temporary, so its export has not finished",
+                                  directory.string()));
+    }
     for (const char* name : kTableLogNames) {
       if (GetFileType(directory / name) == fs::file_type::not_found) continue;
       throw UserError(fmt::format(
@@ -55,9 +61,6 @@ std::vector<std::string> ListNames(const fs::path& directory) {
   for (fs::directory_iterator entry(directory, error); !error && entry != fs::directory_iterator();
        entry.increment(error)) {
     const std::string name = entry->path().filename();
-    if (name == "_temporary")
-      throw UserError(fmt::format("{} has the subdirectory _temporary, so its export has not finished",
-                                  directory.string()));
     if (!IsMarker(name)) names.push_back(name);
   }
   if (error) FailSourceRead(directory, error);
@@ -130,9 +133,9 @@ std::map<std::string, std::string> ParsePartitionValues(const TableDefinition& t
   return values;
 }
 
-std::string FormatPartitionValue(const std::string& value) {
-  if (value == "__HIVE_DEFAULT_PARTITION__" || value == "NULL") return "NULL::VARCHAR";
-  return fmt::format("url_decode({})", QuoteString(value));
+std::string FormatPartitionValue(const std::string& value, bool is_encoded) {
+  if (value == "__HIVE_DEFAULT_PARTITION__" || (is_encoded && value == "NULL")) return "NULL::VARCHAR";
+  return is_encoded ? fmt::format("url_decode({})", QuoteString(value)) : QuoteString(value);
 }
 
 }  // namespace tercet

@@ -23,6 +23,7 @@ std::vector<std::string> ExpandSourcePattern(const std::filesystem::path& patter
 std::map<std::string, std::string> ParsePartitionValues(const TableDefinition& table,
                                                         const std::filesystem::path& path);
 // SQL of type VARCHAR for one of those values.
-std::string FormatPartitionValue(const std::string& value);
+// Without `is_encoded`, a percent sign and the text NULL stand for themselves.
+std::string FormatPartitionValue(const std::string& value, bool is_encoded = true);
 
 }  // namespace tercet

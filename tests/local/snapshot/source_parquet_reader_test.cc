@@ -245,6 +245,27 @@ TEST_F(ParquetSourceReaderTest, ReadsAMissingColumnFromThePartitionDirectory) {
   EXPECT_THAT(ReadValue("DATE", "v=2026-02-30/t.parquet"), HasSubstr("does not convert"));
 }
 
+TEST_F(ParquetSourceReaderTest, DoesNotDecodeAPartitionValueOfFastparquet) {
+  WriteRow("1 AS other", R"(KV_METADATA {pandas: '{"partition_columns": [{"name": "V"}]}'})");
+  EXPECT_EQ(ReadValue("VARCHAR", "V=A%41/t.parquet"), "AA");
+  ReplaceBytes("DuckDB vers", "fastparquet");
+  EXPECT_EQ(ReadValue("VARCHAR", "V=A%41/t.parquet"), "A%41");
+  WriteRow("1 AS other", R"(KV_METADATA {pandas: '{"partition_columns": []}'})");
+  ReplaceBytes("DuckDB vers", "fastparquet");
+  EXPECT_EQ(ReadValue("VARCHAR", "V=A%41/t.parquet"), "AA");
+}
+
+TEST_F(ParquetSourceReaderTest, RefusesAConcatenationOfFiles) {
+  WriteRow("'PAR1PAR1' AS v");
+  EXPECT_EQ(ReadValue("VARCHAR"), "PAR1PAR1");
+  const std::string first_part = ReadFile(path_);
+  for (const char* select_list : {"'PAR1PAR2' AS v", "'x' AS v LIMIT 0"}) {
+    WriteRow(select_list);
+    WriteFileAtomically(path_, first_part + ReadFile(path_));
+    EXPECT_THAT(ReadValue("VARCHAR"), HasSubstr("concatenation"));
+  }
+}
+
 TEST_F(ParquetSourceReaderTest, RefusesADecimalOfMoreThan38Digits) {
   constexpr int kFixedLength = 7;
   constexpr int kDecimal = 5;
