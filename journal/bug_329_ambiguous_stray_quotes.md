@@ -4,6 +4,8 @@
 
 **Cause.** The file is valid under RFC 4180, with one value of several lines.
 
-**Open.** The first fix of bug 294 refused the adjacent rows, and with them valid addresses of the same form (bug 327). The bytes do not tell the two apart. The exporter must quote values that contain quotes.
+**Partial fix.** A record that can be read as several rows is refused, whatever else the file quotes below its header, if its quotes enclose four numbers or dates that fit their columns. An address supplies two. A valid file of that form needs `--escape`.
 
-**Tests.** `ambiguous_csv_rows.stray_quotes_in_adjacent_rows`, `ambiguous_csv_rows.stray_quotes_beside_quoted_separator`, expected to fail.
+**Open.** With fewer, no fix is possible without refusing valid files. Python's `csv.writer` writes `1,"Via Roma,4\n00184,Roma",5` for one row, and the faulty `1,"Big,5\n2,pipe 12",7` differs from it only in its words and digits. The first fix of bug 294 refused both (bug 327). The exporter must quote values that contain quotes.
+
+**Tests.** `ambiguous_csv_rows.stray_quotes_beside_quoted_separator`, `CsvConversionTest.RefusesQuotesAroundManyValuesOfOtherColumns`. `ambiguous_csv_rows.stray_quotes_in_adjacent_rows` is expected to fail.

@@ -4,6 +4,6 @@
 
 **Cause.** A spreadsheet pads a title with separators, which gives the same bytes. A label with a date, or with one number above a blank line, is skipped likewise.
 
-**Open.** A refusal would reject the titles that are documented as skipped. The header must precede all rows.
+**Open.** No fix is possible without refusing valid files. The title `Loans,` of a sheet with two columns differs from the row `Ann,` only in its word, and such a title is promised to be skipped. The header must precede all rows.
 
 **Tests.** `ambiguous_csv_rows.row_of_one_text_above_header`, expected to fail.

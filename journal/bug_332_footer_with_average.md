@@ -1,9 +1,11 @@
-# Bug 332: an unlabelled CSV footer with an average beside its sum is stored if another line follows it
+# Bug 332: an unlabelled CSV footer with an average beside its sum was stored if another line followed it
 
 **Found by** a review of the fix of bug 301, by a model. The column's sum doubles.
 
 **Cause.** A footer above the last line needs two signs besides the sum. This one has only its empty label.
 
-**Open.** The fix of bug 280 refused it, and with it valid ledgers (bug 301). Recognizing averages was not tried. Label the footer `Total`, which is refused, or omit it.
+**Fix.** A rounded average, a constant column's value and a small sum no longer count as "another number". Beside an average, a small sum suffices.
 
-**Tests.** `ambiguous_csv_rows.footer_with_sum_and_average`, expected to fail.
+**Cost.** A data row of that form needs `--total-row keep`. None of 250 small random tables is newly refused.
+
+**Tests.** `ambiguous_csv_rows.footer_with_sum_and_average`, `CsvConversionTest.FindsAFooterOfSumsAndAverages`.

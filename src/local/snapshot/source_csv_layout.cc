@@ -37,6 +37,14 @@ struct Line {
   uint64_t number = 0;
 };
 
+// How well a line fits the names above it, in ascending order.
+enum class RowEvidence {
+  kNone,
+  kFieldCount,   // it has their fields, but an invalid value
+  kValidValues,  // which are texts or NULL
+  kTypedValue,   // and one of them is neither
+};
+
 class LayoutFinder {
  public:
   LayoutFinder(TaskDatabase& database, const TableDefinition& table, const SourceFile& file)
@@ -182,47 +190,84 @@ class LayoutFinder {
     }
   }
 
+  std::vector<std::string> ParseTrimmedFields(Line line, const std::string& separator) const {
+    CsvParser parser = MakeCsvParser(file_, separator, line.number);
+    const std::vector<CsvField> fields = ParseFields(parser, line.text);
+    std::vector<std::string> texts(fields.size());
+    std::ranges::transform(fields, texts.begin(),
+                           [](const CsvField& field) { return TrimSpaces(field.text); });
+    return texts;
+  }
+
   // The first of two concatenated exports may have fewer columns, or another separator.
   void CheckEarlierHeaders(const std::vector<Line>& lines) const {
-    for (size_t index = 0; index + 1 < lines.size() && lines[index + 1].number < header_line_number_;
-         ++index) {
+    const auto header = std::ranges::find(lines, header_line_number_, &Line::number);
+    for (auto line = lines.begin(); header != lines.end() && line != header; ++line) {
       for (const std::string& separator : ListSeparators(file_.csv_format)) {
-        // A title may be one column's name, but then a blank line usually precedes the header.
-        const size_t line_count = header_line_number_ - lines[index].number;
-        const bool is_adjacent =
-            index + line_count < lines.size() && lines[index + line_count].number == header_line_number_;
-        if (CountMatchingNames(lines[index], lines[index + 1], separator) <
-            (is_adjacent && layout_.column_fields.size() <= 2 ? 1U : 2U))
-          continue;
-        throw UserError(
-            fmt::format("{}: lines {} and {} are different headers; add each part as a file of its own, or "
-                        "remove the first if it is a title",
-                        file_.path, lines[index].number, header_line_number_));
+        if (!IsEarlierExport({line, header}, *header, separator)) continue;
+        throw UserError(fmt::format(
+            "{0}: lines {1} and {2} are different headers; add each part as a file of its own, or "
+            "remove lines {1} to {3} if they are a title",
+            file_.path, line->number, header_line_number_, header_line_number_ - 1));
       }
     }
   }
 
-  // The fields of the real header that `header` names. Zero unless `row` can be a row below it.
-  size_t CountMatchingNames(Line header, Line row, const std::string& separator) const {
-    CsvParser header_parser = MakeCsvParser(file_, separator, header.number);
-    CsvParser row_parser = MakeCsvParser(file_, separator, row.number);
-    const std::vector<CsvField> names = ParseFields(header_parser, header.text);
-    const std::vector<CsvField> values = ParseFields(row_parser, row.text);
-    if (values.size() < names.size()) return 0;
-    size_t match_count = 0;
-    for (size_t index = 0; index < names.size(); ++index) {
-      const std::string name = NormalizeName(names[index].text);
-      if (name.empty() || std::ranges::count(layout_.field_names, name) == 0) continue;
-      ++match_count;
-      const std::string_view text = TrimSpaces(values[index].text);
-      const auto rejects_text = [&](const ColumnDefinition& column) {
-        return NormalizeName(column.name) == name && !HasSpelling(text, column.type);
-      };
-      if (!text.empty() && text != file_.csv_format.null_text &&
-          std::ranges::any_of(table_.columns, rejects_text))
-        return 0;
+  // Whether `block`, which ends above `header`, starts with a header and has a row. A line that starts with a
+  // label, such as `Sorted by,name,amount`, or has one name, such as `Customer,Acme`, needs more evidence.
+  bool IsEarlierExport(std::span<const Line> block, const Line& header, const std::string& separator) const {
+    const std::vector<std::string> names = ParseTrimmedFields(block.front(), separator);
+    const size_t match_count =
+        std::ranges::count_if(names, [&](const std::string& name) { return IsFieldName(name); });
+    if (match_count == 0) return false;
+    std::vector<RowEvidence> rows;
+    uint64_t last_line_number = block.front().number;
+    for (const Line& line : block.subspan(1)) {
+      const std::vector<std::string> values = ParseTrimmedFields(line, separator);
+      if (std::ranges::all_of(values, &std::string::empty)) continue;
+      rows.push_back(ClassifyRow(names, values));
+      last_line_number = line.number;
     }
-    return match_count == 1 && names.size() > 1 ? 0 : match_count;  // such as `Customer,Acme`
+    const bool is_adjacent = last_line_number + 1 == header.number;
+    if (rows.empty() || (!is_adjacent && IsOtherTable(names, header))) return false;
+    const auto typed_row_count = std::ranges::count(rows, RowEvidence::kTypedValue);
+    if (!IsFieldName(names.front()))
+      return match_count > 1 && (rows.front() >= RowEvidence::kValidValues || typed_row_count > 0);
+    if (match_count > 1)
+      return std::ranges::max(rows) >= (is_adjacent ? RowEvidence::kFieldCount : RowEvidence::kValidValues);
+    return typed_row_count > 1 || (names.size() == 1 && is_adjacent && layout_.column_fields.size() <= 2 &&
+                                   std::ranges::max(rows) >= RowEvidence::kValidValues);
+  }
+
+  bool IsFieldName(const std::string& name) const {
+    return !name.empty() && std::ranges::count(layout_.field_names, NormalizeName(name)) > 0;
+  }
+
+  // A report's summary spells its `names` differently from `header`, and lacks a column that each row needs.
+  bool IsOtherTable(const std::vector<std::string>& names, const Line& header) const {
+    return std::ranges::find_first_of(names, ParseTrimmedFields(header, layout_.separator)) == names.end() &&
+           std::ranges::any_of(layout_.column_fields, [&](const auto& entry) {
+             return !table_.columns[entry.first].is_nullable &&
+                    std::ranges::count(names, layout_.field_names[entry.second], NormalizeName) == 0;
+           });
+  }
+
+  RowEvidence ClassifyRow(const std::vector<std::string>& names,
+                          const std::vector<std::string>& values) const {
+    if (values.size() < names.size() || NormalizeName(values[0]) == "total" || values[0].ends_with(':') ||
+        (values.size() > 1 && IsReportDate(values[0], values[1])))
+      return RowEvidence::kNone;
+    RowEvidence evidence = RowEvidence::kValidValues;
+    for (const ColumnDefinition& column : table_.columns) {
+      const size_t index =
+          std::ranges::find(names, NormalizeName(column.name), NormalizeName) - names.begin();
+      if (index == names.size() || column.type.kind == TypeKind::kVarchar || values[index].empty() ||
+          values[index] == file_.csv_format.null_text)
+        continue;
+      if (!HasSpelling(values[index], column.type)) return RowEvidence::kFieldCount;
+      evidence = RowEvidence::kTypedValue;
+    }
+    return evidence;
   }
 
   // Sorting or concatenating files moves rows above the header.

@@ -14,6 +14,8 @@ namespace {
 
 constexpr std::string_view kDigits = "0123456789";
 constexpr size_t kThousandsGroupDigits = 3;
+// An address has fewer numbers that fit the adjacent columns.
+constexpr size_t kMinEnclosedValueCount = 4;
 
 // Such as `-12` or `1.234`, but no date or fraction.
 bool IsIntegerPart(std::string_view text) {
@@ -28,6 +30,17 @@ bool IsIntegerPart(std::string_view text) {
     text = prefix.substr(0, prefix.size() - separator->size());
   }
   return !text.empty() && text.find_first_not_of(kDigits) == std::string_view::npos;
+}
+
+// Whether one space follows each separator inside the fields of `record`, and none between them.
+bool HasOnlySeparatorsOfProse(const CsvRecord& record, const std::string& separator) {
+  return std::ranges::all_of(record.fields, [&](const CsvField& field) {
+    return !field.text.starts_with(' ') &&
+           std::ranges::all_of(
+               std::views::split(field.text, separator) | std::views::drop(1), [](const auto& part) {
+                 return std::string_view(part.begin(), part.end()).find_first_not_of(' ') == 1;
+               });
+  });
 }
 
 }  // namespace
@@ -54,9 +67,12 @@ void CsvRecordChecker::CheckRecord(const CsvRecord& record) {
                                 record.line_number,
                                 file_.csv_format.has_no_header ? ", or omit --no-header" : ""));
   }
+  if (!layout_.is_header_quoted && file_.csv_format.escape.empty() && EnclosesTypedValues(record))
+    FailStrayQuote(record.line_number);
   if (!uses_quotes_ && std::ranges::any_of(record.fields, &CsvField::is_quoted)) {
     ++quoted_record_count_;
-    if (!MayBeSeveralRows(record)) {
+    // An address of two lines can have the fields of two rows, so the quotes must enclose a complete row.
+    if (!MayBeSeveralRows(record, IsSeparatorCommonInText() ? 3 : 2)) {
       uses_quotes_ =
           std::ranges::any_of(record.fields, [&](const CsvField& field) { return RequiresQuotes(field); });
     } else if (ambiguous_quote_line_ == 0) {
@@ -88,25 +104,49 @@ void CsvRecordChecker::CheckSurplusFields() const {
 void CsvRecordChecker::CheckQuoting() const {
   const bool are_most_quoted = quoted_record_count_ > 1 && 2 * quoted_record_count_ > record_count_;
   if (uses_quotes_ || ambiguous_quote_line_ == 0 || are_most_quoted) return;
+  FailStrayQuote(ambiguous_quote_line_);
+}
+
+void CsvRecordChecker::FailStrayQuote(uint64_t line_number) const {
   throw UserError(
       fmt::format("{}: line {} opens a quote that encloses further rows; quote each value that contains a "
                   "quote, or state --escape '\"' if those lines are one value",
-                  file_.path, ambiguous_quote_line_));
+                  file_.path, line_number));
 }
 
-bool CsvRecordChecker::MayBeSeveralRows(const CsvRecord& record) const {
+bool CsvRecordChecker::MayBeSeveralRows(const CsvRecord& record, int min_row_count) const {
   std::string text;
   for (const CsvField& field : record.fields) text.append(field.text).append(layout_.separator);
   text.resize(text.size() - layout_.separator.size());
   std::ranges::replace(text, '\r', '\n');
   if (field_columns_.size() < 2 || text.find('\n') == std::string::npos) return false;
-  // An address of two lines can have the fields of two rows, so the quotes must enclose a complete row.
   const auto line_count =
       std::ranges::count_if(std::views::split(text, '\n'), [](const auto& line) { return !line.empty(); });
-  if (IsSeparatorCommonInText() && line_count < 3) return false;
+  if (line_count < min_row_count) return false;
+  if (!layout_.is_header_padded && HasOnlySeparatorsOfProse(record, layout_.separator)) return false;
   return std::ranges::all_of(std::views::split(text, '\n'), [&](const auto& line) {
     return line.empty() || MayBeUnquotedRow({line.begin(), line.end()});
   });
+}
+
+// Whether `record` may be several rows, of which its quotes enclose many numbers or dates.
+bool CsvRecordChecker::EnclosesTypedValues(const CsvRecord& record) const {
+  size_t value_count = 0;
+  for (size_t field = 0; field < field_columns_.size(); ++field) {
+    const auto& [text, is_quoted] = record.fields[field];
+    if (!is_quoted || text.find('\n') == std::string_view::npos) continue;
+    size_t index = field;
+    for (const auto line : std::views::split(text, '\n')) {
+      for (const auto value : std::views::split(line, layout_.separator)) {
+        if (index < field_columns_.size() && !IsTextField(index) &&
+            std::ranges::find_first_of(value, kDigits) != value.end())
+          ++value_count;
+        ++index;
+      }
+      index = 0;
+    }
+  }
+  return value_count >= kMinEnclosedValueCount && MayBeSeveralRows(record, 2);
 }
 
 // A file without quoting can have a value such as `"Acme"` too.

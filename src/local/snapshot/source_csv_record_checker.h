@@ -25,7 +25,8 @@ class CsvRecordChecker {
 
  private:
   bool IsHeader(const CsvRecord& record) const;
-  bool MayBeSeveralRows(const CsvRecord& record) const;
+  bool MayBeSeveralRows(const CsvRecord& record, int min_row_count) const;
+  bool EnclosesTypedValues(const CsvRecord& record) const;
   bool RequiresQuotes(const CsvField& field) const;
   bool IsSeparatorCommonInText() const;
   bool MayBeUnquotedRow(std::string_view line) const;
@@ -34,6 +35,7 @@ class CsvRecordChecker {
   bool MayBeSplitText(const CsvRecord& record, size_t field) const;
   bool IsTextField(size_t field) const;
   [[noreturn]] void FailFieldCount(uint64_t line_number, size_t field_count) const;
+  [[noreturn]] void FailStrayQuote(uint64_t line_number) const;
 
   const SourceFile& file_;
   const CsvLayout& layout_;

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <optional>
+#include <map>
 #include <ranges>
 #include <set>
 
@@ -20,7 +20,7 @@ constexpr std::string_view kCertainLabel =
 constexpr std::string_view kLikelyLabel =
     R"((?im)^[\pZ*]*(total[se]?|totaal|sum|sum+[ae]|somme|(ins)?gesamt)[\pZ:*.]*$)";
 constexpr std::string_view kPossibleLabel =
-    R"((?im)(^|[\pZ*-])(sub|eind|gesamt|zwischen|end)?(total[se]?|totaal|sum|sum+[ae]|somme|(ins)?gesamt|ergebnis|all)($|[\pZ:*.]))";
+    R"((?im)(^|[\pZ*-])(grand_?|sub_?|eind|gesamt|zwischen|end)?(total[se]?|totaal|sum|sum+[ae]|somme|(ins)?gesamt|ergebnis|all)($|[\pZ:*.]))";
 constexpr std::string_view kLabelFragment = R"((?i)tota+l|\bsum(m[ae])?\b|gesamt)";
 // Further summaries and notes may follow a total.
 constexpr uint64_t kMaxFooterRows = 8;
@@ -43,6 +43,16 @@ struct TotalRow {
 struct Sums {
   bool has_sum = false;        // some number of the candidates is a sum
   bool has_only_sums = false;  // each number of the last row is one
+};
+
+// What a number is of the numbers above it, in ascending order of the evidence for a total row.
+enum class Summary {
+  kNone,
+  kCount,
+  kConstant,  // it equals each of them
+  kWeakSum,   // which is often met by chance
+  kAverage,
+  kSum,
 };
 
 // The SQL that computes Sums for some columns.
@@ -121,41 +131,68 @@ class TotalFinder {
     return 0;
   }
 
-  // Such a row has a sum of the rows above it, and two of these: a label, no other number, and a field to the
-  // left of the sum that it is the first to leave empty. `first_null_positions` is by column.
+  // Such a row has a sum of the rows above it, and two of these: a label, no number but sums and averages,
+  // and a field to the left of the sum that it is the first to leave empty. `first_null_positions` is by
+  // column.
   bool IsFooterTotal(uint64_t position, bool has_label,
                      const std::vector<uint64_t>& first_null_positions) const {
     const SqlRow row = QueryRows(fmt::format("FROM {} WHERE position = {}", rows_, position))[0];
-    std::optional<size_t> last_sum_field;
+    std::map<Summary, size_t> last_fields;
     size_t first_gap_field = SIZE_MAX;
-    bool has_only_sums = true;
     for (const auto& [column, field] : layout_.column_fields) {
       if (first_null_positions[column] == position) first_gap_field = std::min(first_gap_field, field);
       if (!IsNumberType(table_.columns[column].type) || IsNull(row[column])) continue;
-      if (IsSumOfRowsAbove(column, position)) {
-        last_sum_field = std::max(last_sum_field.value_or(0), field);
-      } else {
-        has_only_sums = false;
-      }
+      size_t& last_field = last_fields[ClassifyNumber(column, position)];
+      last_field = std::max(last_field, field);
     }
-    if (!last_sum_field) return false;
-    return first_gap_field < *last_sum_field ? has_label || has_only_sums : has_label && has_only_sums;
+    auto sum = last_fields.find(Summary::kSum);
+    if (sum == last_fields.end() && last_fields.contains(Summary::kAverage))
+      sum = last_fields.find(Summary::kWeakSum);
+    if (sum == last_fields.end()) return false;
+    const bool has_only_summaries = last_fields.begin()->first >= Summary::kConstant;
+    return first_gap_field < sum->second ? has_label || has_only_summaries : has_label && has_only_summaries;
   }
 
-  // A sum of few or small integers is too often met by chance, as is a repeated posting in a balanced ledger.
-  bool IsSumOfRowsAbove(size_t column, uint64_t position) const {
-    return std::ranges::any_of(
-        ListSpellings(GetPositionalName(column), kDoubleType, format_), [&](const Spelling& spelling) {
-          return !QueryRows(
-                      fmt::format(
-                          "SELECT max(if(position = {0}, number, NULL)) AS total FROM (SELECT position, "
-                          "TRY_CAST({1} AS DOUBLE) AS number FROM {2} WHERE position <= {0}) HAVING "
-                          "max(if(position = {0} - 1, number, NULL)) IS DISTINCT FROM total AND "
-                          "isfinite(total) AND abs(sum(number) - 2 * total) <= 1e-9 * abs(total) AND "
-                          "count(nullif(number, 0)) >= {3} AND (abs(total) >= 100 OR total <> round(total))",
-                          position, spelling.canonical_text, rows_, kMinRowsOfUnlabeledTotal))
-                      .empty();
-        });
+  // A sum of few or small integers is weak, as is a repeated posting in a balanced ledger. An average may be
+  // rounded.
+  Summary ClassifyNumber(size_t column, uint64_t position) const {
+    Summary summary = Summary::kNone;
+    for (const Spelling& spelling : ListSpellings(GetPositionalName(column), kDoubleType, format_)) {
+      const std::string statistics = fmt::format(
+          R"(SELECT max(if(position = {0}, number, NULL)) AS total,
+                    max(if(position = {0} - 1, number, NULL)) AS previous,
+                    count(nullif(number, 0)) AS nonzero_count,
+                    sum(term) AS data_sum, avg(term) AS average, min(term) AS minimum, max(term) AS maximum
+             FROM (SELECT position, TRY_CAST({1} AS DOUBLE) AS number,
+                          if(position < {0}, number, NULL) AS term FROM {2} WHERE position <= {0}))",
+          position, spelling.canonical_text, rows_);
+      // Parallel to the enumerators from kCount.
+      const SqlRow flags = QueryRows(fmt::format(
+          R"(SELECT total = {} - 1,
+                    total = minimum AND total = maximum,
+                    isfinite(total)
+                      AND abs(data_sum - total) <= 1e-9 * if(total = 0, maximum, abs(total)) AS is_sum,
+                    minimum < total AND total < maximum AND abs(total - average) <= {} * abs(average)
+                      AND list_min([abs(round(average, digits::INTEGER) - total) FOR digits IN range(10)])
+                        <= 1e-9 * abs(total),
+                    is_sum AND previous IS DISTINCT FROM total AND nonzero_count >= {}
+                      AND (abs(total) >= 100 OR total <> round(total))
+             FROM ({}))",
+          position, kMaxRelativeDeviation, kMinRowsOfUnlabeledTotal, statistics))[0];
+      for (size_t index = 0; index < flags.size(); ++index) {
+        if (IsSet(flags[index])) summary = std::max(summary, static_cast<Summary>(index + 1));
+      }
+    }
+    return summary;
+  }
+
+  // Whether the last row has a number, such as an account's, that does not follow from the other rows.
+  bool HasOwnNumber() const {
+    const SqlRow row = QueryRows(fmt::format("FROM {} WHERE position = {}", rows_, row_count_))[0];
+    return std::ranges::any_of(std::views::keys(layout_.column_fields), [&](size_t column) {
+      return IsNumberType(table_.columns[column].type) && !IsNull(row[column]) &&
+             ClassifyNumber(column, row_count_) == Summary::kNone;
+    });
   }
 
   std::vector<SqlRow> QueryRows(const std::string& sql) const {
@@ -221,8 +258,10 @@ class TotalFinder {
     }
     // Any groups of a ledger may add up to zero, so only a last row that is set apart is a total of zero.
     const bool may_be_zero =
-        has_likely_label_ || (has_label_ ? has_possible_label_ && !has_name_
-                                         : has_gap_ && (sums.has_only_sums || HasLeadingGap()));
+        has_likely_label_ ||
+        (has_label_
+             ? has_possible_label_ && !has_name_
+             : has_gap_ && (sums.has_only_sums || (has_zero_sum && HasLeadingGap() && !HasOwnNumber())));
     sums.has_sum |= has_zero_sum && may_be_zero;
     return sums;
   }
@@ -247,8 +286,10 @@ class TotalFinder {
         return fmt::format("coalesce(isfinite({0}) AND abs({1} - {2}) <= 1e-9 * {0} + {3}, FALSE)", magnitude,
                            total, sum, tolerance);
       };
-      const std::string tolerance =
-          fmt::format("if({} OR bool_or(has_label), least({}, {}), 0)", has_gap_, rounding, max_deviation);
+      // Multiples of ten, such as account numbers, were not rounded to units.
+      const std::string tolerance = fmt::format(
+          "if({} AND bool_or(NOT is_candidate AND {} % 10 <> 0) OR bool_or(has_label), least({}, {}), 0)",
+          has_gap_, name, rounding, max_deviation);
       const std::string last_tolerance =
           has_likely_label_ ? fmt::format("greatest({}, if({} > 0, least({}, {} * {}), 0))", max_deviation,
                                           digits, rounding, kMaxRelativeDeviation, magnitude)

@@ -320,6 +320,77 @@ TEST(CsvConversionTest, RefusesANarrowerExportAboveTheHeader) {
               HasSubstr("above the header"));
 }
 
+TEST(CsvConversionTest, RefusesAnEarlierExportWhoseFirstRowIsInvalid) {
+  for (const char* part : {"name,amount\nZ,n/a\n", "name,amount\nZ,n/a\nY,5\n\n", "name;amount\nZ\nY;5\n",
+                           "code,name,amount\nx,Z,n/a\ny,Y,5\n", "amount\nn/a\n5\n6\n",
+                           "amount,code\n5,x\n6,y\n", "Name,Amount\nY,5\n"}) {
+    EXPECT_THAT(ReadCsv(kColumns + ", amount INTEGER", part + std::string("id,name,amount\n1,a,2\n")),
+                HasSubstr("different headers"))
+        << part;
+  }
+}
+
+TEST(CsvConversionTest, SkipsASummaryBlockThatNamesColumns) {
+  for (const char* title :
+       {"Name,Amount,\n,,\n", "Name,Amount\nAcme,100\n\n", "name,amount\nTotal,2\n",
+        "name,amount\nAs of,2026-12-31\n", "Sorted by,name,amount\nOrder,asc,desc\n", "Amount\n100\n\n"}) {
+    EXPECT_EQ(ReadCsv(kColumns + ", amount INTEGER", title + std::string("id,name,amount\n1,a,2\n")),
+              "1|a|2\n")
+        << title;
+  }
+}
+
+TEST(CsvConversionTest, ReadsAQuotedAddressInAFileOfTwoColumns) {
+  EXPECT_EQ(ReadCsv("a VARCHAR, b VARCHAR", "a|b\nAnn|\"Main St\nAlton | IL\"\nBo|x\n"),
+            "Ann|Main St\nAlton | IL\nBo|x\n");
+  EXPECT_EQ(ReadCsv(kColumns, "id,name\n1,\"Flat 1\n12, Main St\n75001, Paris\"\n2,x\n"),
+            "1|Flat 1\n12, Main St\n75001, Paris\n2|x\n");
+  for (const char* content : {"id, name\n1, \"Big\n2, x\n3, pipe\"\n", "id,name\n1,\"Big\n2, x\n3,pipe\"\n"})
+    EXPECT_THAT(ReadCsv(kColumns, content, {.trims_spaces = true}), HasSubstr("encloses further rows"));
+}
+
+TEST(CsvConversionTest, RefusesQuotesAroundManyValuesOfOtherColumns) {
+  const std::string columns = "id INTEGER, day DATE, name VARCHAR, amount DOUBLE, units INTEGER";
+  const std::string first_lines = "id,day,name,amount,units\r\n1,2026-01-01,\"Lee, Ann\",1.5,1\r\n";
+  const std::string content = first_lines + "2,2026-01-02,\"Big,2.5,7\r\n3,2026-01-03,pipe 12\",3.5,2\r\n";
+  EXPECT_THAT(ReadCsv(columns, content), HasSubstr("line 3 opens a quote that encloses further rows"));
+  EXPECT_THAT(ReadCsv(columns, content, {.escape = "\""}), HasSubstr("pipe 12|3.5|2\n"));
+  EXPECT_THAT(ReadCsv(columns, first_lines + "2,2026-01-02,\"1,2\n3,4\n5,6\n7,8\",3.5,2\n"),
+              HasSubstr("7,8|3.5|2\n"));
+}
+
+TEST(CsvConversionTest, FindsATotalWhoseLabelHasNoSpace) {
+  const std::string columns = "name VARCHAR, amount INTEGER";
+  for (const char* label : {"GrandTotal", "GRANDTOTAL:", "Grand_Total", "sub_total"}) {
+    const std::string content = fmt::format("name,amount\na,5\nb,7\n{},12\n", label);
+    EXPECT_THAT(ReadCsv(columns, content), HasSubstr("line 4 looks like a total")) << label;
+    EXPECT_EQ(ReadCsv(columns, content, {.total_row = "skip"}), "a|5\nb|7\n") << label;
+  }
+}
+
+TEST(CsvConversionTest, KeepsAnUnnamedAccountAtTheEndOfALedger) {
+  for (const char* rows :
+       {"A,1100,5\nB,1200,-5\nC,4711,7\nD,4712,-7\n", "A,1000,5\nB,2000,-5\nC,3000,7\nD,4000,-7\n"}) {
+    for (const char* total_row : {"", "skip"}) {
+      EXPECT_THAT(ReadCsv("name VARCHAR, account INTEGER, amount DECIMAL(9,2)",
+                          fmt::format("name,account,amount\n{},9999,0.00\n", rows), {.total_row = total_row}),
+                  HasSubstr("\nNULL|9999|0.00\n"));
+    }
+  }
+}
+
+TEST(CsvConversionTest, FindsAFooterOfSumsAndAverages) {
+  const auto read_footer = [](const char* footer) {
+    return ReadCsv(
+        "name VARCHAR, year INTEGER, amount INTEGER, rate DOUBLE",
+        fmt::format("name,year,amount,rate\na,2026,100,2\nb,2026,250,4\nc,2026,400,4\n{}\nEnd,,,\n", footer));
+  };
+  for (const char* footer : {",,750,3.33", ",2026,750,3.33333333333333", ",,750,10", ",,250,10"})
+    EXPECT_THAT(read_footer(footer), HasSubstr("line 5 looks like a total")) << footer;
+  for (const char* row : {",2026,750,4", ",2027,750,3.33", ",2026,250,3.33", ",2026,,10"})
+    EXPECT_THAT(read_footer(row), HasSubstr("\nEnd|NULL")) << row;
+}
+
 TEST(CsvConversionTest, KeepsARowOfNullsInAPartitionOnRequest) {
   const std::string columns = "day DATE NOT NULL, a INTEGER";
   EXPECT_THAT(ReadCsv(columns, "a\n\n1\n", {}, "day=2027-01-08/t.csv"), HasSubstr("--empty-rows"));
