@@ -9,7 +9,7 @@
 | Part | Why it stays |
 | --- | --- |
 | The error class | The recipient must learn that its query has no answer, so a query that fails on one row gives one bit. Ignoring the row gives a wrong answer. Refusing calls that can fail refuses `amount * rate` without `ranges`, since an overflow serves as well as a cast. Under a disclosure rule, each missing row already gives such a bit |
-| A public partition overflow | A rerun needs all parties, so they learn of it. Without it, each partition would be padded to the whole table. Seeding the first hash would keep chosen keys from forcing it, but segments are clustered by that hash when they are loaded, before any seed exists. A cached index's old error needs the same rerun |
+| A public partition overflow | A rerun needs all parties, so they learn of it. Without it, each partition would be padded to the whole table. Seeding the first hash would keep chosen keys from forcing it, but segments are clustered by that hash when they are loaded, before any seed exists. A cached index's old error needs the same rerun. An owner's error suppresses an overflow on shares, so whoever can force that overflow learns of the error from its absence |
 | Timing | Hiding it takes a fixed duration for each owner's stage. That is a new feature, and the duration would have to cover the worst filter and the slowest worker |
 | The order of ties | An answer must be a function of its inputs, so some columns must break ties. Only a random order hides them. `approve` says so |
 | A size that is mostly one large customer's; noise that adds up | Withholding such a bound tells that it is one customer's ([row_level_check.md](row_level_check.md)). The default setting publishes no such size |

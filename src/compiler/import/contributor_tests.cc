@@ -4,7 +4,6 @@
 #include <cmath>
 #include <limits>
 
-#include "compiler/import/contributor_column.h"
 #include "compiler/lineage/literals.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
@@ -97,6 +96,7 @@ ContributorTests::ContributorTests(const PlanPtr& aggregate, PlanPtr scan, size_
     : federation_(federation),
       aggregate_(aggregate),
       scan_(std::move(scan)),
+      contributors_{{scan_, column_index}},
       lookups_{scan_},
       ancestors_{scan_} {
   for (const size_t index : ListIdentifierColumns(*FindTable(scan_), column_index))
@@ -149,6 +149,10 @@ void ContributorTests::TraceNode(const PlanPtr& node) {
   const auto* join = node->GetIf<Join>();
   if (join != nullptr && join->type == JoinType::kLeft && !ancestors_.contains(node->inputs[1]))
     std::ranges::copy(ListNodes(node->inputs[1]), std::inserter(optional_nodes_, optional_nodes_.end()));
+  if (join != nullptr && join->type == JoinType::kMark) {
+    origins_[node->columns.back().id] = {{node, 0}};
+    lookups_.insert(node);
+  }
   const bool keeps_matches =
       node->GetIf<Filter>() != nullptr || (join != nullptr && join->type <= JoinType::kSemi);
   for (const ExpressionPtr& expression : GetExpressions(node->op)) {
@@ -219,6 +223,7 @@ void ContributorTests::FollowEquality(const LeafColumns& from, const LeafColumns
   for (const LeafColumn& column : to) {
     if (column.leaf == scan_ || (std::ranges::all_of(from, is_optional) && !is_optional(column))) continue;
     joined_.insert(column);
+    if (std::ranges::find_first_of(from, contributors_) != from.end()) contributors_.insert(column);
     if (is_identifier) {
       identifiers_.insert(column);
       attributes_.insert(column.leaf);
@@ -431,6 +436,38 @@ bool ContributorTests::DiffersByContributors(const ContributorTests& other) cons
   return !std::ranges::is_permutation(
       ListSelections(/*includes_exclusions=*/true), other.ListSelections(/*includes_exclusions=*/true),
       [](const ExpressionPtr& left, const ExpressionPtr& right) { return AreEqual(left, right); });
+}
+
+void ContributorTests::AddJoinedColumns(ContributorPlan& rows) const {
+  const auto reads_any = [](const LeafColumns& columns, const LeafColumns& others) {
+    return std::ranges::find_first_of(columns, others) != columns.end();
+  };
+  // Constant rows that are tested against an identifier act as a CASE, and so does an IN of chosen rows.
+  std::set<PlanPtr> selecting_leaves;
+  for (const Test& test : tests_) {
+    const LeafColumns columns = TraceValue(test.predicate);
+    for (const LeafColumn& column : columns) {
+      if (!test.is_in_last_call && reads_any(columns, identifiers_) &&
+          ListScannedColumns(column.leaf).empty())
+        selecting_leaves.insert(column.leaf);
+    }
+  }
+  for (const PlanPtr& node : lookups_) {
+    const auto* join = node->GetIf<Join>();
+    if (join != nullptr && HasChosenRows(node->inputs[1], federation_) &&
+        reads_any(TraceValue(join->condition), identifiers_))
+      selecting_leaves.insert(node);
+  }
+  for (const PlanColumn& column : aggregate_->inputs[0]->columns) {
+    for (const LeafColumn& origin : origins_.at(column.id)) {
+      const bool is_selecting = selecting_leaves.contains(origin.leaf);
+      if (origin.leaf == scan_ || rows.aliases.contains(column.id) ||
+          (!is_selecting && (!identifiers_.contains(origin) || !HasChosenRows(origin.leaf, federation_))))
+        continue;
+      rows.identifiers.insert(column.id);
+      if (is_selecting || contributors_.contains(origin)) rows.derived_columns.insert(column.id);
+    }
+  }
 }
 
 bool ContributorTests::CanFailForContributor() const {

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "catalog/federation.h"
+#include "compiler/import/contributor_column.h"
 #include "plan/plan.h"
 
 namespace tercet {
@@ -30,10 +31,12 @@ class ContributorTests {
   bool DiffersByContributors(const ContributorTests& other) const;
   // Whether constants select contributors, and an expression can raise an error other than an overflow.
   bool CanFailForContributor() const;
+  // Adds to `rows`, the input of the aggregate, the columns that joins by an identifier make depend on it.
+  void AddJoinedColumns(ContributorPlan& rows) const;
 
  private:
   struct LeafColumn {
-    PlanPtr leaf;      // a scan, constant rows, or a union without the rule's scan
+    PlanPtr leaf;      // a scan, constant rows, a union without the rule's scan, or a mark join
     size_t index = 0;  // in the table, or else in the leaf
 
     auto operator<=>(const LeafColumn&) const = default;
@@ -81,6 +84,7 @@ class ContributorTests {
   std::set<ExpressionPtr> exclusions_;  // the tests of the conjuncts `a <> b`, `a > 0` and `a NOT IN (...)`
   LeafColumns grouped_;
   LeafColumns identifiers_;           // the rule's column, the unique keys, and what equals them
+  LeafColumns contributors_;          // the rule's column, and what equals it
   LeafColumns joined_;                // equal to a value of `lookups_` or `attributes_`
   std::set<PlanPtr> lookups_;         // the scan, and the leaves that have one row for each of its rows
   std::set<PlanPtr> attributes_;      // the leaves that are joined by an identifier

@@ -201,6 +201,7 @@ class RuleRewriter {
           uses.push_back(
               {&table, rule, AddContributorColumn(input, scan, rule.column, federation_, next_id_),
                ContributorTests(plan, ListRuledScans(plan, federation_)[index], rule.column, federation_)});
+          uses.back().tests.AddJoinedColumns(uses.back().rows);
           input = uses.back().rows.plan;
         } catch (const UserError& error) {
           RefuseUnderRule(table, rule, error.what());

@@ -70,7 +70,7 @@ Sources LineageTracer::TracePickedValues(const AggregateCall& call, const Identi
     if (RecordQuantile(call, scans, source.origin) || has_threshold ||
         std::min(scans.group_size, EstimateJoinedGroupSize(scans, source.origin)) <= max_size ||
         CanSelectFewRows(call, scans.group_sources, source.origin) ||
-        CanSelectFewPositions(call, scans, source.origin))
+        CanSelectFewPositions(call, scans, source.origin) || SelectsExtremeRows(call, scans, source.origin))
       result[{kRowValue, source.origin, /*is_from_small_group=*/true}].Merge(resolution);
   }
   return result;
@@ -111,19 +111,25 @@ void LineageTracer::TraceSummary(const AggregateCall& call, ColumnId column, con
   const Resolution resolution = MergeExactResolutions(arguments);
   AddSummary(column, resolution, scans.group_sources, sources);
   TraceSummaryLabels(call, column, scans);
-  if (resolution.IsExact() || PicksValue(call)) return;
   std::set<ColumnId> row_scans;
   for (const Source& cause : scans.causes) {
     if (!graph_.IsReleasable(cause.origin)) row_scans.insert(cause.origin.scan_id);
   }
   if (const auto partition = links_.FindRankPartition(row_scans)) {
+    Sources keys;
+    for (const Source& key : *partition) keys[key] = Resolution(kVarcharType);
+    if (resolution.IsExact() || PicksValue(call)) {
+      extreme_row_columns_[column].if_null.insert(AddExtremeRows(keys, row_scans, {}));
+      // A correlated subquery has its own scan of the outer table.
+      for (const Source& cause : scans.causes)
+        extreme_rows_.back().numbering.tables.insert(cause.origin.column.table);
+      return;
+    }
     Resolution rank = GetCountResolution(call);
     rank.SetPositions(PositionSelection::MakeRunningCount(
         IsCount(call) ? 1 : factors_.TraceValue(call.arguments.at(0)).maximum,
         std::numeric_limits<double>::infinity()));
     AddRowNumber(column, rank, *partition, sources);
-    Sources keys;
-    for (const Source& key : *partition) keys[key] = Resolution(kVarcharType);
     DefineNumbering(column, scans.input, keys);
     running_totals_.insert({.scan_id = column, .is_row_number = true});
   }
@@ -184,16 +190,25 @@ Resolution LineageTracer::GetCountResolution(const AggregateCall& call) {
       .Scale(is_weighted ? std::max(1.0, factors_.TraceValue(call.arguments[0]).maximum) : 1);
 }
 
+PickedRow& LineageTracer::RecordPickedRow(const AggregateCall& call, ColumnId column,
+                                          const Sources& partition) {
+  PickedRow& row = picked_rows_[column] = {{}, partition, call.function};
+  for (const Source& source : ListExactSources(TraceValue(call.arguments.at(0))))
+    row.values.insert(source.origin);
+  return row;
+}
+
 Sources LineageTracer::TraceCall(const AggregateCall& call, ColumnId column, const IdentifiedScans& scans) {
   const std::set<Source> grouping = ListExactSources(scans.group_sources);
   const Sources arguments = TraceValues(call.arguments);
   Sources result = SummarizeSources(arguments, scans, kAggregate);
   TraceSummary(call, column, scans, result);
+  if (PicksValue(call)) RecordPickedRow(call, column, scans.group_sources);
   const std::set<ColumnId> single_row_scans = ListSingleRowScans(call, grouping);
   for (const Source& source : links_.ListSourcesWithThresholds()) {
     if (single_row_scans.contains(source.origin.scan_id) ||
         CanSelectFewRows(call, scans.group_sources, source.origin) ||
-        CanSelectFewPositions(call, scans, source.origin))
+        CanSelectFewPositions(call, scans, source.origin) || SelectsExtremeRows(call, scans, source.origin))
       result[{kRowValue, source.origin, /*is_from_small_group=*/true}] = Resolution(kVarcharType);
   }
   for (const auto& [source, resolution] : arguments) {

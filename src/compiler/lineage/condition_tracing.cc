@@ -146,4 +146,46 @@ void LineageTracer::RecordCondition(const ExpressionPtr& condition) {
   }
 }
 
+std::set<ColumnReference> LineageTracer::ListPubliclySelectedColumns(
+    const std::vector<ExpressionPtr>& outputs) {
+  const auto is_public = [&](const Source& source) {
+    return source.use != kRowSelector && source.origin.IsScanColumn() && !graph_.IsPrivate(source.origin);
+  };
+  std::set<ColumnId> selecting_scans;
+  for (const ExpressionPtr& conjunct : private_conjuncts_) {
+    const bool is_match = IsCallOf(conjunct, {Function::kEqual, Function::kIsNotDistinctFrom}) &&
+                          std::ranges::none_of(conjunct->arguments, [](const ExpressionPtr& operand) {
+                            return GetColumns(operand).empty();
+                          });
+    for (const auto& [source, resolution] :
+         is_match ? TraceValues(conjunct->arguments) : TraceValue(conjunct)) {
+      const bool is_join_key = is_match && resolution.IsWholeColumn() &&
+                               (graph_.HasManyValues(source.origin) || graph_.IsTime(source.origin));
+      if (is_public(source) && !is_join_key) selecting_scans.insert(source.origin.scan_id);
+    }
+  }
+  // CASE WHEN is_watched THEN id END has one value in all other rows.
+  for (const ExpressionPtr& output : outputs) {
+    const Sources sources = TraceValue(output);
+    if (std::ranges::none_of(ListExactSources(sources), [&](const Source& source) {
+          return graph_.IsPrivate(source.origin) && graph_.HasManyValues(source.origin);
+        }))
+      continue;
+    for (const auto& [source, resolution] : sources) {
+      if (is_public(source)) selecting_scans.insert(source.origin.scan_id);
+    }
+  }
+  std::set<ColumnReference> selected;
+  for (std::vector<ColumnId> pending(selecting_scans.begin(), selecting_scans.end()); !pending.empty();) {
+    const std::set<Source>& columns = leaves_.at(pending.back()).columns;
+    pending.pop_back();
+    for (const Source& equal : graph_.AddEqualSources(columns, /*requires_many_values=*/false)) {
+      if (graph_.IsPrivate(equal.origin)) selected.insert(equal.origin.column);
+      if (is_public(equal) && selecting_scans.insert(equal.origin.scan_id).second)
+        pending.push_back(equal.origin.scan_id);
+    }
+  }
+  return selected;
+}
+
 }  // namespace tercet::lineage

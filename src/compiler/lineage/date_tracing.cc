@@ -69,7 +69,7 @@ Sources LineageTracer::TraceDateOperands(const PlanPtr& input, const ExpressionP
   Sources operands = ExpandSummaries(input, group);
   // TraceGroup makes a bucket of an exact value with few results.
   for (const auto& [source, resolution] : TraceValue(group)) operands[source] = resolution;
-  MergeSources(operands, ListWindowKeys(group));
+  for (const ColumnId call_column : ListCallColumns(group)) MergeSources(operands, window_keys_[call_column]);
   // An aggregate of a calendar's column is a label if it has a result for each hidden row.
   std::set<ColumnId> summarized_scans;
   Sources summarized_groups;

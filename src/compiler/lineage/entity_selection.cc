@@ -50,8 +50,10 @@ bool CanSelectEntity(const SizeStatistic& statistic, PlanAnalyzer& analyzer) {
   const auto has_many_values = [&](const ColumnReference& column) {
     return !narrowed_tables.contains(column.table) && !HasFewValues(catalog, column);
   };
-  const OutputLineage lineage =
+  OutputLineage lineage =
       TraceOutputs({ProjectKey(statistic)}, federation, {.has_many_values = has_many_values});
+  for (const ColumnReference& column : lineage.publicly_selected_columns)
+    lineage.selected_columns.emplace(column, Selectivity::kUnknown);
   const bool has_join = std::ranges::any_of(
       ListNodes(statistic.relation), [](const PlanPtr& node) { return node->GetIf<Join>() != nullptr; });
   return std::ranges::any_of(lineage.selected_columns, [&](const auto& entry) {

@@ -50,6 +50,7 @@ GroupingShape LineageTracer::DescribeGrouping(const PlanPtr& input, const std::v
   // Tiles within tiles are the digits of a row number.
   shape.is_arbitrary_split |= row_numbers.size() > 1 && shape.row_number_class_count > kFewValuesBound;
   AddLabelClasses(input, groups, HasManyValuedKey(grouping), shape);
+  AddNeighborValues(input, groups, shape);
   return shape;
 }
 
@@ -317,7 +318,7 @@ bool LineageTracer::HasManyValuedKey(const std::set<Source>& grouping) const {
 TracedGroup LineageTracer::DescribeGroup(const PlanPtr& input, const ExpressionPtr& group) {
   TracedGroup result{ExpandSummaries(input, group),
                      static_cast<double>(std::max<uint64_t>(options_.count_results(input, group), 1)),
-                     Intersects(GetColumns(group), united_constants_)};
+                     Intersects(GetColumns(group), united_constants_), group};
   double combination_count = result.reads_united_constants ? result.result_count : 1;
   for (const auto& [source, resolution] : Sources(result.sources)) {
     if (source.use != kRowSelector)

@@ -22,6 +22,16 @@ bool KeepsVeryFewRows(const PlanPtr& plan) {
   return plan->inputs.size() == 1 && KeepsVeryFewRows(plan->inputs[0]);
 }
 
+std::vector<std::pair<ColumnId, ExpressionPtr>> ListDefinitions(const PlanPtr& plan) {
+  std::vector<std::pair<ColumnId, ExpressionPtr>> definitions;
+  if (plan->GetIf<Project>() != nullptr || plan->GetIf<Aggregate>() != nullptr)
+    std::ranges::copy(GetDefinitions(plan), std::back_inserter(definitions));
+  if (plan->GetIf<Union>() == nullptr) return definitions;
+  for (const PlanPtr& input : plan->inputs)
+    std::ranges::copy(MapColumnsByIndex(plan, input), std::back_inserter(definitions));
+  return definitions;
+}
+
 std::set<Source> LineageTracer::TracePlan(const PlanPtr& plan) {
   std::set<Source> grouping;
   const auto* join = plan->GetIf<Join>();
@@ -34,6 +44,7 @@ std::set<Source> LineageTracer::TracePlan(const PlanPtr& plan) {
   known_values_.DefineColumns(plan);
   ClassifyOutputs(plan);
   InheritRowGroups(plan);
+  RecordExtremeRows(plan);
   if (plan->inputs.empty()) {
     TraceLeaf(plan);
   } else if (plan->GetIf<Project>() != nullptr) {
@@ -50,6 +61,11 @@ std::set<Source> LineageTracer::TracePlan(const PlanPtr& plan) {
   } else {
     const auto* sort = plan->GetIf<Sort>();
     if (sort == nullptr) RecordCondition(GetExpressions(plan->op).front());
+    if (sort == nullptr && std::ranges::any_of(TraceColumns(plan), [&](const auto& entry) {
+          return graph_.IsPrivate(entry.first.origin);
+        }))
+      std::ranges::copy(SplitConjunction(GetExpressions(plan->op).front()),
+                        std::back_inserter(private_conjuncts_));
     if (sort != nullptr && KeepsVeryFewRows(plan)) fixed_sources_.merge(ListExactSources(TraceColumns(plan)));
     if (sort == nullptr || sort->limit) MergeSources(selectors_, TraceValues(GetExpressions(plan->op)));
     if (join == nullptr || join->type <= JoinType::kFull) AddSelectors(columns, GetExpressions(plan->op));
@@ -116,21 +132,37 @@ void LineageTracer::ClassifyOutputs(const PlanPtr& plan) {
   if (plan->GetIf<Project>() != nullptr || plan->GetIf<Aggregate>() != nullptr) {
     for (const auto& [column, definition] : GetDefinitions(plan)) {
       if (Intersects(GetColumns(definition), united_constants_)) united_constants_.insert(column);
-      window_keys_[column] = ListWindowKeys(definition);
     }
   }
-  if (plan->GetIf<Union>() == nullptr) return;
-  if (ListScannedColumns(plan).empty()) united_constants_.merge(GetColumns(plan));
-  for (const PlanPtr& input : plan->inputs) {
-    for (const auto& [column, definition] : MapColumnsByIndex(plan, input))
-      MergeSources(window_keys_[column], ListWindowKeys(definition));
+  if (plan->GetIf<Union>() != nullptr && ListScannedColumns(plan).empty())
+    united_constants_.merge(GetColumns(plan));
+  for (const auto& [call, column] : calls) call_columns_[column.id] = {column.id};
+  for (const auto& [column, definition] : ListDefinitions(plan))
+    call_columns_[column].merge(ListCallColumns(definition));
+  // A scalar subquery passes the value of an inner call on.
+  for (const auto& [call, column] : calls) {
+    if (PicksValue(call)) call_columns_[column.id].merge(ListCallColumns(call.arguments.at(0)));
   }
+  // The rows that a join finds by a neighbor's key describe that neighbor.
+  const auto* join = plan->GetIf<Join>();
+  if (join == nullptr) return;
+  const EquiJoinKeys keys = GetEquiJoinKeys(join->condition, plan->inputs[0], plan->inputs[1]);
+  std::map<ColumnId, ColumnSet> joined_picks;
+  for (const auto& [operands, matches] :
+       {std::pair(keys.left, plan->inputs[1]), std::pair(keys.right, plan->inputs[0])}) {
+    ColumnSet picks;
+    for (const ExpressionPtr& operand : operands) picks.merge(ListCallColumns(operand));
+    std::erase_if(picks, [&](ColumnId column) { return !IsMovingPick(column); });
+    for (const PlanColumn& column : matches->columns) joined_picks[column.id] = picks;
+  }
+  for (auto& [column, picks] : joined_picks) call_columns_[column].merge(picks);
 }
 
-Sources LineageTracer::ListWindowKeys(const ExpressionPtr& expression) {
-  Sources keys;
-  for (const ColumnId column : GetColumns(expression)) MergeSources(keys, window_keys_[column]);
-  return keys;
+ColumnSet LineageTracer::ListCallColumns(const ExpressionPtr& expression) {
+  ColumnSet columns;
+  for (const ColumnId column : GetColumns(expression))
+    columns.insert(call_columns_[column].begin(), call_columns_[column].end());
+  return columns;
 }
 
 void LineageTracer::TraceLeaf(const PlanPtr& plan) {

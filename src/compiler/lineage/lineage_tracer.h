@@ -16,8 +16,12 @@ namespace tercet::lineage {
 
 // Whether the result of `call` is the argument's value in one of the rows, or lies between two adjacent ones.
 bool PicksValue(const AggregateCall& call);
+bool PicksSameRowInEachFrame(const WindowCall& window_call);
 // Whether a limit leaves `plan` at most kMaxExposedRowCount rows.
 bool KeepsVeryFewRows(const PlanPtr& plan);
+
+// The expression of each column that `plan` defines without a call. A column of a Union has one per input.
+std::vector<std::pair<ColumnId, ExpressionPtr>> ListDefinitions(const PlanPtr& plan);
 
 // The grouping expressions that read one releasable scan.
 struct ScanLabels {
@@ -47,6 +51,7 @@ struct TracedGroup {
   Sources sources;
   double result_count = 1;  // at most
   bool reads_united_constants = false;
+  ExpressionPtr expression;
 };
 
 // What a row number counts.
@@ -61,6 +66,32 @@ struct RowNumbering {
   std::set<Origin> picked_values;          // that its call copies from one row to the whole partition
   bool has_variable_offset = false;
   std::set<double> offsets;  // of the rows that its call reads
+};
+
+// The row of each group or frame whose value a call returns.
+struct PickedRow {
+  std::set<Origin> values;  // the exact sources of its argument
+  Sources partition;
+  Function function = Function::kNone;
+  bool is_moving = false;  // each row of a window's partition can get another row's value
+  bool is_extreme = true;  // among all rows of the partition, or among all on one side of the current row
+};
+
+// The first or the last row of each partition of `numbering`.
+struct ExtremeRows {
+  RowNumbering numbering;
+  ColumnReference column;      // whose value in those rows is an ordinary extreme
+  bool is_single_row = false;  // of the whole table
+};
+
+// The indexes of the ExtremeRows that a value separates from the other rows, by its result in them. A number
+// counts as true unless it is zero.
+struct ExtremeRowTests {
+  std::set<size_t> if_true;
+  std::set<size_t> if_false;
+  std::set<size_t> if_null;
+
+  void Merge(const ExtremeRowTests& other);
 };
 
 // Which partitions of a row number the groups of an aggregate tell apart, by increasing strictness.
@@ -98,6 +129,7 @@ class LineageTracer {
   std::set<OutputSource> ListOutputSources(const PlanColumn& column, const Sources& all_sources);
   Sources TraceColumns(const PlanPtr& plan);
   std::map<ColumnReference, Selectivity> ListSelectedColumns();
+  std::set<ColumnReference> ListPubliclySelectedColumns(const std::vector<ExpressionPtr>& outputs);
   const std::set<ColumnReference>& GetSeparatedDates() const { return separated_dates_; }
 
  private:
@@ -111,9 +143,10 @@ class LineageTracer {
 
   // Each row of `plan` stands for one group of each of its inputs.
   void InheritRowGroups(const PlanPtr& plan);
-  // Adds the outputs of `plan` to `hidden_results_`, `united_constants_` and `window_keys_`.
+  // Adds the outputs of `plan` to `hidden_results_`, `united_constants_` and `call_columns_`.
   void ClassifyOutputs(const PlanPtr& plan);
-  Sources ListWindowKeys(const ExpressionPtr& expression);
+  // The results of aggregate and window calls that `expression` is computed from.
+  ColumnSet ListCallColumns(const ExpressionPtr& expression);
   void TraceLeaf(const PlanPtr& plan);
   // The recipient may know an identifier, and divide by it.
   Factor DescribeHiddenFactor(const Origin& origin, const SqlType& type) const;
@@ -257,6 +290,7 @@ class LineageTracer {
   bool RecordQuantile(const AggregateCall& call, const IdentifiedScans& scans, const Origin& value);
   // That of a count, or of a sum that counts each row with a weight.
   Resolution GetCountResolution(const AggregateCall& call);
+  PickedRow& RecordPickedRow(const AggregateCall& call, ColumnId column, const Sources& partition);
   Sources TraceCall(const AggregateCall& call, ColumnId column, const IdentifiedScans& scans);
   // The difference of two calls has the rows between their conditions.
   void RecordCallConditions(const AggregateCall& call);
@@ -269,6 +303,7 @@ class LineageTracer {
 
   // `column` numbers the rows of `input` that have equal values of `partition`.
   RowNumbering& DefineNumbering(ColumnId column, const PlanPtr& input, const Sources& partition);
+  void SetPartition(RowNumbering& numbering, const Sources& partition) const;
   // The positions of `number` that `call` separates, given those of its argument `argument_index`.
   PositionSelection TracePositions(const ExpressionPtr& call, size_t argument_index, const Origin& number,
                                    const PositionSelection& argument);
@@ -290,8 +325,34 @@ class LineageTracer {
   // Whether the uses of row numbers can confine `call` to a few rows of `value` in a group.
   bool CanSelectFewPositions(const AggregateCall& call, const IdentifiedScans& scans, const Origin& value);
 
+  // extreme_row_tracing.cc
+
+  // Returns the index of the new entry of `extreme_rows_`.
+  size_t AddExtremeRows(const Sources& partition, std::set<ColumnId> scans, ColumnReference column);
+  // Whether few rows of a key are assumed to share a value of `source`.
+  bool CanOrderRows(const Source& source) const;
+  // The argument `pick_index` of `comparison` reads the result of `pick`.
+  ExtremeRowTests TraceExtremeComparison(const ExpressionPtr& comparison, size_t pick_index,
+                                         const PickedRow& pick);
+  ExtremeRowTests TraceExtremeCase(const ExpressionPtr& expression);
+  ExtremeRowTests TraceExtremeRows(const ExpressionPtr& expression);
+  // The ExtremeRows among the left rows of `plan` that `join` finds no match for.
+  std::set<size_t> ListUnmatchedExtremes(const PlanPtr& plan, const Join& join);
+  void RecordExtremeRows(const PlanPtr& plan);
+  // `window_call`, whose result is `column`, picks a value in a moving frame of `window`.
+  void RecordPickedNeighbor(const Window& window, const WindowCall& window_call, ColumnId column,
+                            const Sources& partition);
+  // Whether each group lies in one partition of `numbering`, or of the same columns of another scan.
+  bool GroupsByPartition(const RowNumbering& numbering, const IdentifiedScans& scans) const;
+  // Whether `call` can read `value` in only the first or the last row of the key of each group.
+  bool SelectsExtremeRows(const AggregateCall& call, const IdentifiedScans& scans, const Origin& value);
+
   // window_tracing.cc
 
+  bool IsMovingPick(ColumnId call_column) const;
+  // Counts in `shape` the values that `groups` read from other rows of a window.
+  void AddNeighborValues(const PlanPtr& input, const std::vector<ExpressionPtr>& groups,
+                         GroupingShape& shape);
   // The columns with many values by which `window` itself is partitioned.
   std::set<Source> ListPartitionKeys(const Window& window);
   // The buckets that make the result of `call` over a moving frame coarse.
@@ -306,10 +367,17 @@ class LineageTracer {
   JoinLinks links_;
   FactorTracer factors_;
   KnownValueTracer known_values_;
-  std::map<ColumnId, Leaf> leaves_;  // by scan ID
-  ColumnSet hidden_results_;         // of the calls whose input reads a hidden table
-  ColumnSet united_constants_;       // the columns that are computed from a union of literals
-  // The releasable sources of the windows that each column is computed from.
+  std::map<ColumnId, Leaf> leaves_;             // by scan ID
+  ColumnSet hidden_results_;                    // of the calls whose input reads a hidden table
+  ColumnSet united_constants_;                  // the columns that are computed from a union of literals
+  std::map<ColumnId, ColumnSet> call_columns_;  // ListCallColumns of each column
+  std::map<ColumnId, PickedRow> picked_rows_;   // by call
+  std::vector<ExtremeRows> extreme_rows_;
+  std::set<size_t> selected_extreme_rows_;  // by filters and joins
+  std::map<ColumnId, ExtremeRowTests> extreme_row_columns_;
+  std::map<ExpressionPtr, ExtremeRowTests> extreme_row_expressions_;
+  std::vector<ExpressionPtr> private_conjuncts_;  // of the conditions on rows of private tables
+  // By window call over releasable rows: the sources that decide its result, besides its arguments.
   std::map<ColumnId, Sources> window_keys_;
   std::map<Origin, RowNumbering> numberings_;
   std::map<Origin, Sources> summary_labels_;  // by summary

@@ -17,6 +17,7 @@ OutputLineage TraceOutputs(const Query& query, const Federation& federation, con
   for (const PlanColumn& column : tree->columns)
     result.sources.push_back(tracer.ListOutputSources(column, all_sources));
   result.selected_columns = tracer.ListSelectedColumns();
+  result.publicly_selected_columns = tracer.ListPubliclySelectedColumns(MakeColumns(tree->columns));
   result.separated_dates = tracer.GetSeparatedDates();
   return result;
 }

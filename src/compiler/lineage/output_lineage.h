@@ -97,6 +97,8 @@ struct OutputLineage {
   // The columns by whose exact values the answer's rows are grouped, even if it does not output them.
   std::set<ColumnReference> grouping_columns;
   std::map<ColumnReference, Selectivity> selected_columns;
+  // The private columns that are joined to a public table whose other values a condition or an output tests.
+  std::set<ColumnReference> publicly_selected_columns;
   // The hidden dates whose single days some groups name by a calendar's labels, or beside a key.
   std::set<ColumnReference> separated_dates;
 };

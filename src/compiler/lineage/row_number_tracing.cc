@@ -54,6 +54,11 @@ RowNumbering& LineageTracer::DefineNumbering(ColumnId column, const PlanPtr& inp
     numbering.scans.insert(source.origin.scan_id);
     numbering.tables.insert(source.origin.column.table);
   }
+  SetPartition(numbering, partition);
+  return numbering;
+}
+
+void LineageTracer::SetPartition(RowNumbering& numbering, const Sources& partition) const {
   for (const auto& [source, resolution] : partition) {
     if (!source.IsDirect() || !source.origin.IsTableColumn()) continue;
     numbering.partition.insert(source.origin);
@@ -61,7 +66,6 @@ RowNumbering& LineageTracer::DefineNumbering(ColumnId column, const PlanPtr& inp
     numbering.keys.insert(source);
     numbering.can_merge_keys |= !resolution.IsWholeColumn();
   }
-  return numbering;
 }
 
 PositionSelection LineageTracer::TracePositions(const ExpressionPtr& call, size_t argument_index,

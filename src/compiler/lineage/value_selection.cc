@@ -54,7 +54,8 @@ bool ValueSelection::RecordComparison(const ExpressionPtr& call, size_t argument
   if (IsCallOf(call, {Function::kLike, Function::kNotLike, Function::kStartsWith})) {
     const std::string pattern = FindLiteralText(call->arguments[1]);
     return !pattern.empty() && pattern.size() <= kMaxPatternLength &&
-           (pattern.ends_with('%') || call->function == Function::kStartsWith);
+           (call->function == Function::kStartsWith ||
+            (pattern.ends_with('%') && pattern.find_first_of("%_") == pattern.size() - 1));
   }
   if (!IsOrderComparison(call)) return false;
   const ExpressionPtr comparison = argument_index == 0 ? call : MirrorComparison(call);

@@ -17,12 +17,6 @@ double CountFrameRows(const WindowFrame& frame) {
   return static_cast<double>(*frame.end) - static_cast<double>(*frame.start) + 1;
 }
 
-bool PicksSameRowInEachFrame(const WindowCall& window_call) {
-  const auto& [call, frame] = window_call;
-  if (call.function == Function::kLastValue) return !frame.end;
-  return (call.function == Function::kFirstValue || call.function == Function::kNthValue) && !frame.start;
-}
-
 // The distances from the current row, or from the frame's start, at which `window_call` reads rows.
 // Empty if they are no literals.
 std::set<double> ListOffsets(const WindowCall& window_call) {
@@ -37,6 +31,12 @@ std::set<double> ListOffsets(const WindowCall& window_call) {
 }
 
 }  // namespace
+
+bool PicksSameRowInEachFrame(const WindowCall& window_call) {
+  const auto& [call, frame] = window_call;
+  if (call.function == Function::kLastValue) return !frame.end;
+  return (call.function == Function::kFirstValue || call.function == Function::kNthValue) && !frame.start;
+}
 
 std::set<Source> LineageTracer::ListPartitionKeys(const Window& window) {
   std::set<Source> keys;
@@ -103,6 +103,7 @@ void LineageTracer::TraceMovingCall(const PlanPtr& plan, const WindowCall& windo
   // It is one of its argument's values.
   if (PicksValue(call)) {
     if (!numbering.keys.empty()) add_number({}, {}, {});
+    if (!numbering.scans.empty()) RecordPickedNeighbor(window, window_call, column.id, partition_sources);
     // Over a union, it can be another input's, as in an ASOF join.
     for (size_t index = 0; index < keys.size(); ++index)
       links_.RecordTest(TraceValue(keys[index]), /*is_inequality=*/index >= window.partitions.size());
@@ -155,6 +156,38 @@ void LineageTracer::TraceMovingCall(const PlanPtr& plan, const WindowCall& windo
       numbered_scans_[{.scan_id = column.id, .is_row_number = true}].insert(source.origin.scan_id);
   }
   if (!is_count) running_totals_.insert({.scan_id = column.id, .is_row_number = true});
+}
+
+void LineageTracer::AddNeighborValues(const PlanPtr& input, const std::vector<ExpressionPtr>& groups,
+                                      GroupingShape& shape) {
+  constexpr double kMaxUnrelatedValuesPerKey = 16;
+  ColumnSet call_columns;
+  double unrelated_count = 1;
+  for (const ExpressionPtr& group : groups) {
+    for (const ColumnId call_column : ListCallColumns(group)) {
+      if (!IsMovingPick(call_column) || !call_columns.insert(call_column).second) continue;
+      const std::set<Source>& keys = numberings_[{.scan_id = call_column, .is_row_number = true}].keys;
+      std::set<Source> values = ListExactSources(TraceValue(group));
+      std::erase_if(values, [&](const Source& value) {
+        return keys.contains(value) || !graph_.IsHidden(value.origin);
+      });
+      // The rows of one key have related values, which count as further columns.
+      if (!keys.empty()) {
+        if (HasManyValuedKey(values)) ++shape.key_count;
+        continue;
+      }
+      // The values of unrelated rows divide a group as a hash does.
+      unrelated_count *= std::min(DescribeGroup(input, group).result_count, kAssumedDayCount);
+    }
+  }
+  shape.class_count *= unrelated_count;
+  shape.is_arbitrary_split |=
+      unrelated_count > (shape.key_count > 0 ? kMaxUnrelatedValuesPerKey : kFewValuesBound);
+}
+
+bool LineageTracer::IsMovingPick(ColumnId call_column) const {
+  const auto pick = picked_rows_.find(call_column);
+  return pick != picked_rows_.end() && pick->second.is_moving;
 }
 
 void LineageTracer::TraceWindow(const PlanPtr& plan, const Window& window) {

@@ -51,7 +51,8 @@ Condition TestErrors(const SecureContext& context, ErrorClass error_class, bool 
 }
 
 // An overflow becomes public. An owner's error empties some partitions and can thus overflow the others, so
-// it suppresses the overflow (I6).
+// it suppresses an overflow on shares (I6). No error causes an owner's own overflow, and that owner would
+// notice its suppression.
 Condition TestOverflow(const SecureContext& context) {
   Condition overflows = TestErrors(context, ErrorClass::kPartitionOverflow);
   for (const ErrorClass error_class :
@@ -59,7 +60,8 @@ Condition TestOverflow(const SecureContext& context) {
     const Condition has_owner_error = TestErrors(context, error_class, /*only_from_owners=*/true);
     overflows = Conjoin(overflows, context.GetRows({}).Negate(has_owner_error));
   }
-  return overflows;
+  return context.GetRows({}).Disjoin(
+      {overflows, TestErrors(context, ErrorClass::kPartitionOverflow, /*only_from_owners=*/true)});
 }
 
 // One condition per ErrorClass, of which at most one holds. An owner's error zeroes its inputs, which may

@@ -92,6 +92,17 @@ std::string BindBusinessDate(const std::string& sql, const std::map<uint64_t, Lo
   }
 }
 
+// Whether `approval` pins another private snapshot of its owner than the one among `versions`.
+bool PinsOtherSnapshot(const LogState& state, const Approval& approval, const SnapshotVersions& versions) {
+  return std::ranges::any_of(
+      SelectOwnerVersions(approval.query.required_versions, approval.owner), [&](const auto& entry) {
+        const auto& [table, version] = entry;
+        const auto snapshot = state.GetSnapshots().find(version);
+        const bool is_public = snapshot != state.GetSnapshots().end() && snapshot->second.record->IsPublic();
+        return !is_public && FindVersion(versions, table, approval.owner) != version;
+      });
+}
+
 SizeNoise DrawNoise() {
   SizeNoise noise;
   FillRandomBytes(std::as_writable_bytes(std::span(&noise, 1)));
@@ -280,7 +291,8 @@ std::string SizePublisher::PublishForVersions(const SnapshotVersions& versions,
           approval->first_index > last_approval_index)
         continue;
       approval_index = std::max(approval_index, approval->first_index);
-      if (!approval->query.sql.empty()) texts_by_index[approval->base_index].insert(approval->query.sql);
+      if (!approval->query.sql.empty() && !PinsOtherSnapshot(state, *approval, versions))
+        texts_by_index[approval->base_index].insert(approval->query.sql);
     }
     record.base_index = std::min(state.GetIndex(), last_approval_index);
     return state.GetSizeRecords().IsMeasured(owner, versions, approval_index);

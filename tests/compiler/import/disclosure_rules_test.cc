@@ -100,6 +100,35 @@ TEST(DisclosureRulesTest, CountsTheBranchesOfACaseInASubquery) {
               testing::SizeIs(1));
 }
 
+TEST(DisclosureRulesTest, CountsTheContributorsThatAJoinSelects) {
+  const auto make_sql = [](const std::string& condition) {
+    return "SELECT sum(outstanding_amount), sum(outstanding_amount) FILTER (" + condition + ") FROM loans";
+  };
+  for (const char* condition : {"NOT EXISTS (FROM range({}) WHERE range = bank_id)",
+                                "bank_id NOT IN (SELECT DISTINCT range FROM range({}), fx_rates)",
+                                "(SELECT max(range) FROM range({}) WHERE range = bank_id) IS NULL"}) {
+    EXPECT_THAT(QueryUnderRule(make_sql(fmt::format(fmt::runtime(condition), 2))), IsEmpty()) << condition;
+    EXPECT_THAT(QueryUnderRule(make_sql(fmt::format(fmt::runtime(condition), 4))), testing::SizeIs(1))
+        << condition;
+  }
+}
+
+TEST(DisclosureRulesTest, RefusesAnArgumentThatAnInnerFilterOrConstantRowsSelect) {
+  for (const std::string sql :
+       {"SELECT sum(x) FROM (SELECT sum(outstanding_amount) FILTER (bank_id <> 1) AS x FROM loans GROUP BY "
+        "bank_id)",
+        "SELECT sum(x) FROM (SELECT count(*) FILTER (bank_id <> 1) AS x FROM loans GROUP BY bank_id)",
+        "SELECT sum(x) FROM (SELECT count(nullif(bank_id, 1)) AS x FROM loans GROUP BY bank_id)",
+        "SELECT sum(outstanding_amount * coalesce(k, 1)) FROM loans LEFT JOIN (VALUES (1, 2)) v(b, k) ON "
+        "bank_id = b",
+        "SELECT sum(outstanding_amount * k) FROM loans, (VALUES (1, 2), (2, 1), (3, 1)) v(b, k) WHERE "
+        "bank_id = b"}) {
+    EXPECT_THAT([&] { QueryUnderRule(sql); },
+                testing::ThrowsMessage<UserError>(HasSubstr("computed from that column")))
+        << sql;
+  }
+}
+
 TEST(DisclosureRulesTest, RefusesAnArgumentThatIsComputedFromTheColumn) {
   for (const std::string sql :
        {"SELECT sum(1000000 + outstanding_amount * (1 - sign(bank_id - 1))) FROM loans",

@@ -1,0 +1,283 @@
+// Conditions that keep the first or the last row of each key without a row number.
+//
+//   id IN (SELECT max(id) ... GROUP BY customer)           a comparison with an extreme of the same column
+//   NOT EXISTS (... AND later.opened > loans.opened)       no row of the key lies beyond it
+//   lag(id) OVER (PARTITION BY customer ...) IS NULL       it has no predecessor
+#include <algorithm>
+#include <ranges>
+
+#include "compiler/lineage/equalities.h"
+#include "compiler/lineage/lineage_tracer.h"
+#include "compiler/lineage/literals.h"
+#include "plan/expression_traits.h"
+
+namespace tercet::lineage {
+
+using enum SourceUse;
+
+namespace {
+
+void InsertAll(std::set<size_t>& indexes, const std::set<size_t>& added) {
+  indexes.insert(added.begin(), added.end());
+}
+
+bool IsZeroOrNull(const ExpressionPtr& value) {
+  return IsNullConstant(value) || IsConstant(value, 0) || FindLiteralNumber(value) == 0 ||
+         (value->kind == ExpressionKind::kCast && IsZeroOrNull(value->arguments[0]));
+}
+
+// Whether `comparison` is like `x <= max(x)` or its negation. Its argument `index` reads a call of
+// `function`.
+bool HasOneResult(const ExpressionPtr& comparison, size_t index, Function function) {
+  if (!IsOrderComparison(comparison) || ContainsCallOf(comparison, Function::kAdd) ||
+      ContainsCallOf(comparison, Function::kSubtract))
+    return false;
+  const bool is_upper_bound = IsCallOf(index == 1 ? comparison : MirrorComparison(comparison),
+                                       {Function::kLessEqual, Function::kGreater});
+  return function == (is_upper_bound ? Function::kMax : Function::kMin);
+}
+
+void CollectOrderComparisons(const ExpressionPtr& condition, std::set<ExpressionPtr>& visited,
+                             std::vector<ExpressionPtr>& comparisons) {
+  if (!visited.insert(condition).second) return;
+  if (IsOrderComparison(condition)) comparisons.push_back(condition);
+  for (const ExpressionPtr& argument : condition->arguments)
+    CollectOrderComparisons(argument, visited, comparisons);
+}
+
+}  // namespace
+
+void ExtremeRowTests::Merge(const ExtremeRowTests& other) {
+  InsertAll(if_true, other.if_true);
+  InsertAll(if_false, other.if_false);
+  InsertAll(if_null, other.if_null);
+}
+
+size_t LineageTracer::AddExtremeRows(const Sources& partition, std::set<ColumnId> scans,
+                                     ColumnReference column) {
+  ExtremeRows& rows = extreme_rows_.emplace_back();
+  rows.numbering.scans = std::move(scans);
+  rows.column = std::move(column);
+  SetPartition(rows.numbering, partition);
+  return extreme_rows_.size() - 1;
+}
+
+bool LineageTracer::CanOrderRows(const Source& source) const {
+  return source.use == kRowValue && graph_.IsHidden(source.origin) &&
+         (graph_.IsProtected(source) || graph_.IsRowIdentifier(source.origin));
+}
+
+ExtremeRowTests LineageTracer::TraceExtremeComparison(const ExpressionPtr& comparison, size_t pick_index,
+                                                      const PickedRow& pick) {
+  const bool is_order = IsOrderComparison(comparison);
+  if (!pick.is_extreme || (is_order && (HasProperty(pick.function, FunctionProperty::kQuantile) ||
+                                        pick.function == Function::kMode)))
+    return {};
+  const Sources operands = TraceValues(comparison->arguments);
+  const bool is_complement = IsCallOf(
+      comparison, {Function::kNotEqual, Function::kIsDistinctFrom, Function::kLess, Function::kGreater});
+  ExtremeRowTests tests;
+  for (const auto& [extreme, resolution] : TraceValue(comparison->arguments[pick_index])) {
+    if (extreme.use == kRowSelector || !resolution.IsExact() || !pick.values.contains(extreme.origin))
+      continue;
+    for (const Source& value : ListExactSources(operands)) {
+      const bool is_row_identifier = graph_.IsRowIdentifier(value.origin);
+      // A threshold near an extreme, such as half of it, leaves an ordinary range of any other column.
+      const bool is_threshold = is_order && !(resolution.IsIdentity() && operands.at(value).IsIdentity());
+      if (!CanOrderRows(value) ||
+          (!is_row_identifier && (value.origin.column != extreme.origin.column || is_threshold)))
+        continue;
+      const size_t index = AddExtremeRows(pick.partition, {value.origin.scan_id}, value.origin.column);
+      extreme_rows_[index].is_single_row =
+          is_row_identifier && !is_threshold && extreme_rows_[index].numbering.partition.empty();
+      if (is_complement || is_threshold) tests.if_false.insert(index);
+      if (!is_complement || is_threshold) tests.if_true.insert(index);
+    }
+  }
+  return tests;
+}
+
+ExtremeRowTests LineageTracer::TraceExtremeCase(const ExpressionPtr& expression) {
+  const std::vector<ExpressionPtr>& arguments = expression->arguments;
+  ExtremeRowTests tests = TraceExtremeRows(arguments.back());
+  bool is_flag = GetColumns(arguments.back()).empty();
+  bool has_later_value = !IsZeroOrNull(arguments.back());
+  for (size_t end = arguments.size() - 1; end > 0; end -= 2) {
+    const ExtremeRowTests condition = TraceExtremeRows(arguments[end - 2]);
+    const bool has_value = !IsZeroOrNull(arguments[end - 1]);
+    tests.Merge(TraceExtremeRows(arguments[end - 1]));
+    InsertAll(has_value ? tests.if_true : tests.if_false, condition.if_true);
+    InsertAll(has_later_value ? tests.if_true : tests.if_false, condition.if_false);
+    has_later_value |= has_value;
+    is_flag &= GetColumns(arguments[end - 1]).empty();
+  }
+  // Other rows can have the result zero too.
+  if (!is_flag && expression->type != kBooleanType) tests.if_false.clear();
+  return tests;
+}
+
+ExtremeRowTests LineageTracer::TraceExtremeRows(const ExpressionPtr& expression) {
+  if (IsColumn(expression)) return extreme_row_columns_[expression->column];
+  if (const auto known = extreme_row_expressions_.find(expression); known != extreme_row_expressions_.end())
+    return known->second;
+  if (expression->kind == ExpressionKind::kCase)
+    return extreme_row_expressions_[expression] = TraceExtremeCase(expression);
+  const std::vector<ExpressionPtr>& arguments = expression->arguments;
+  ExtremeRowTests tests;
+  for (const ExpressionPtr& argument : arguments) tests.Merge(TraceExtremeRows(argument));
+  const bool is_comparison =
+      IsComparison(expression) ||
+      IsCallOf(expression, {Function::kIn, Function::kIsDistinctFrom, Function::kIsNotDistinctFrom});
+  const bool has_literal = std::ranges::any_of(
+      arguments, [](const ExpressionPtr& argument) { return GetColumns(argument).empty(); });
+  if (IsCallOf(expression, {Function::kNot})) {
+    std::swap(tests.if_true, tests.if_false);
+  } else if (!IsCallOf(expression,
+                       {Function::kAnd, Function::kOr, Function::kMultiply, Function::kCoalesce}) &&
+             expression->kind != ExpressionKind::kCast) {
+    // A literal can stand for the missing value of an identifier or a date.
+    const auto has_placeholder = [&](const Source& source) {
+      return graph_.IsIdentifier(source.origin) ||
+             (graph_.IsTime(source.origin) && !IsOrderComparison(expression) &&
+              IsTemporal(arguments[0]->type));
+    };
+    if (is_comparison && has_literal && !tests.if_null.empty() &&
+        std::ranges::any_of(ListExactSources(TraceValues(arguments)), has_placeholder))
+      InsertAll(tests.if_true, tests.if_null);
+    InsertAll(tests.if_true, tests.if_false);
+    tests.if_false = tests.if_true;
+  }
+  if (IsCallOf(expression, {Function::kIsNull})) InsertAll(tests.if_true, tests.if_null);
+  if (IsCallOf(expression, {Function::kIsNotNull})) InsertAll(tests.if_false, tests.if_null);
+  if (IsCallOf(expression, {Function::kIsNull, Function::kIsNotNull})) tests.if_null.clear();
+  for (size_t index = 0; is_comparison && index < arguments.size(); ++index) {
+    for (const ColumnId call_column : ListCallColumns(arguments[index])) {
+      const auto pick = picked_rows_.find(call_column);
+      if (pick != picked_rows_.end() && !HasOneResult(expression, index, pick->second.function))
+        tests.Merge(TraceExtremeComparison(expression, index, pick->second));
+    }
+  }
+  return extreme_row_expressions_[expression] = tests;
+}
+
+std::set<size_t> LineageTracer::ListUnmatchedExtremes(const PlanPtr& plan, const Join& join) {
+  std::set<ExpressionPtr> visited;
+  std::vector<ExpressionPtr> comparisons;
+  CollectOrderComparisons(join.condition, visited, comparisons);
+  if (comparisons.empty()) return {};
+  const std::set<Source> left_sources = ListExactSources(TraceColumns(plan->inputs[0]));
+  std::map<Source, size_t> comparison_counts;
+  for (const ExpressionPtr& comparison : comparisons) {
+    const std::set<Source> operands = ListExactSources(TraceValues(comparison->arguments));
+    for (const Source& value : operands) {
+      const auto is_other_row = [&](const Source& other) {
+        return other.origin.column == value.origin.column && !left_sources.contains(other);
+      };
+      if (left_sources.contains(value) && CanOrderRows(value) && std::ranges::any_of(operands, is_other_row))
+        comparison_counts[value] += ContainsCallOf(comparison, Function::kAbs) ? 2 : 1;
+    }
+  }
+  Sources partition;
+  for (const auto& [left, right] : ListEqualities(join.condition)) {
+    for (const ExpressionPtr& key : {left, right}) {
+      if (ReadsOnly(key, GetColumns(plan->inputs[0])) && !GetColumns(left).empty() &&
+          !GetColumns(right).empty())
+        MergeSources(partition, TraceValue(key));
+    }
+  }
+  std::set<size_t> indexes;
+  // Two comparisons form a band, which any number of a key's rows can lack a match in.
+  for (const auto& [value, count] : comparison_counts) {
+    if (count == 1) indexes.insert(AddExtremeRows(partition, {value.origin.scan_id}, value.origin.column));
+  }
+  return indexes;
+}
+
+void LineageTracer::RecordExtremeRows(const PlanPtr& plan) {
+  if (!options_.traces_positions) return;
+  for (const auto& [column, definition] : ListDefinitions(plan))
+    extreme_row_columns_[column].Merge(TraceExtremeRows(definition));
+  const auto* join = plan->GetIf<Join>();
+  if (join == nullptr && plan->GetIf<Filter>() == nullptr) return;
+  const std::set<size_t> matched = TraceExtremeRows(GetExpressions(plan->op).front()).if_true;
+  if (join == nullptr || join->type == JoinType::kInner || join->type == JoinType::kSemi)
+    return InsertAll(selected_extreme_rows_, matched);
+  const std::set<size_t> unmatched = ListUnmatchedExtremes(plan, *join);
+  if (join->type == JoinType::kAnti) return InsertAll(selected_extreme_rows_, unmatched);
+  if (join->type == JoinType::kMark) {
+    extreme_row_columns_[plan->columns.back().id] = {matched, unmatched};
+    return;
+  }
+  for (const PlanColumn& column : plan->inputs[1]->columns)
+    extreme_row_columns_[column.id].Merge({.if_true = matched, .if_null = unmatched});
+}
+
+void LineageTracer::RecordPickedNeighbor(const Window& window, const WindowCall& window_call, ColumnId column,
+                                         const Sources& partition) {
+  const auto& [call, frame] = window_call;
+  const RowNumbering& numbering = numberings_[{.scan_id = column, .is_row_number = true}];
+  const std::set<size_t> indexes = {AddExtremeRows(partition, numbering.scans, {})};
+  ExtremeRowTests& tests = extreme_row_columns_[column];
+  // Only an ASOF join is imported as such a window. Without hidden left rows, it picks chosen rows of each
+  // key.
+  if (window.is_peer_order_irrelevant) {
+    const auto can_order_rows = [&](const Source& source) { return CanOrderRows(source); };
+    if (numbering.scans.size() == 1 &&
+        std::ranges::any_of(ListExactSources(TraceValue(call.arguments.at(0))), can_order_rows) &&
+        std::ranges::any_of(ListExactSources(TraceValue(window.order.at(0).expression)), can_order_rows))
+      tests.if_true = indexes;
+    return;
+  }
+  const bool has_offset = call.function == Function::kLag || call.function == Function::kLead;
+  const bool is_aggregate = GetDefinition(call.function).kind == FunctionKind::kAggregate;
+  PickedRow& pick = RecordPickedRow(call, column, partition);
+  pick.is_moving = is_aggregate ? frame.start || frame.end : !PicksSameRowInEachFrame(window_call);
+  pick.is_extreme =
+      !pick.is_moving || (is_aggregate && (!frame.start || !frame.end) && frame.ContainsCurrentRow());
+  if (!has_offset && frame.ContainsCurrentRow()) return;
+  // A constant differs from its default in the first or last rows alone.
+  tests = GetColumns(call.arguments.at(0)).empty() ? ExtremeRowTests{indexes, indexes}
+                                                   : ExtremeRowTests{.if_null = indexes};
+}
+
+bool LineageTracer::GroupsByPartition(const RowNumbering& numbering, const IdentifiedScans& scans) const {
+  std::set<ColumnReference> columns;
+  for (const Source& source :
+       graph_.AddEqualSources(ListExactSources(scans.group_sources), /*requires_many_values=*/false))
+    columns.insert(source.origin.column);
+  const auto is_grouped = [&](const Origin& origin) {
+    // An ASOF join links its keys without an equality.
+    return columns.contains(origin.column) ||
+           std::ranges::any_of(links_.ListTestedOrigins(origin), [&](const Origin& linked) {
+             return numbering.partition.contains(linked) && columns.contains(linked.column);
+           });
+  };
+  if (numbering.keys.empty() || !std::ranges::all_of(numbering.keys, is_grouped, &Source::origin))
+    return false;
+  for (const Source& source : std::views::keys(scans.group_sources)) {
+    if (source.IsDirect()) columns.insert(source.origin.column);
+  }
+  return std::ranges::all_of(numbering.partition, is_grouped);
+}
+
+bool LineageTracer::SelectsExtremeRows(const AggregateCall& call, const IdentifiedScans& scans,
+                                       const Origin& value) {
+  if (!options_.traces_positions) return false;
+  std::set<size_t> indexes = selected_extreme_rows_;
+  for (const ExpressionPtr& expression : GetExpressions(Aggregate{.calls = {call}}))
+    InsertAll(indexes, TraceExtremeRows(expression).if_true);
+  for (const TracedGroup& group : scans.groups) {
+    const ExtremeRowTests tests = TraceExtremeRows(group.expression);
+    InsertAll(indexes, tests.if_true);
+    InsertAll(indexes, tests.if_false);
+  }
+  return std::ranges::any_of(indexes, [&](size_t index) {
+    const auto& [numbering, column, is_single_row] = extreme_rows_[index];
+    return value.column != column &&
+           (numbering.tables.contains(value.column.table) ||
+            AddLookupScans(numbering.scans).contains(value.scan_id)) &&
+           (is_single_row || GroupsByPartition(numbering, scans));
+  });
+}
+
+}  // namespace tercet::lineage

@@ -1,0 +1,83 @@
+// The row-level check of groups and conditions that single rows out by their neighbors or by an extreme.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "tests/compiler/support/loan_catalog.h"
+
+namespace tercet {
+namespace {
+
+// `rows` follows FROM. In it, {0} matches the rows `other` of the same customer, and {1} is their window.
+bool IsRefused(const char* groups, const char* rows, const char* call = "sum(amount)") {
+  const std::string relation =
+      fmt::format(fmt::runtime(rows), "FROM loans other WHERE other.customer = loans.customer",
+                  "OVER (PARTITION BY customer ORDER BY opened)");
+  return IsRefusedAsRowLevel(fmt::format("SELECT {} FROM {} GROUP BY {}", call, relation, groups));
+}
+
+TEST(PickedRowsTest, RefusesGroupsByValuesOfUnrelatedRows) {
+  for (const char* rows :
+       {"(SELECT *, lag(customer) OVER (ORDER BY name) AS other FROM loans)",
+        "(SELECT *, lead(customer % 200) OVER (ORDER BY name) AS other FROM loans)",
+        "(SELECT *, lag(last_day(opened)) OVER (PARTITION BY currency ORDER BY name) AS other FROM loans)",
+        "(SELECT *, first_value(customer) OVER (ORDER BY name ROWS 1 PRECEDING) AS other FROM loans)"})
+    EXPECT_TRUE(IsRefused("customer, other", rows)) << rows;
+  const char* rows =
+      "(SELECT *, lag(customer) OVER (ORDER BY name) AS other FROM loans) l JOIN customers c ON other = "
+      "c.customer";
+  EXPECT_TRUE(IsRefused("l.customer, c.customer", rows));
+  EXPECT_TRUE(IsRefused("l.customer * 1000 + other", rows));
+  EXPECT_FALSE(IsRefused("l.customer = other", rows));
+  EXPECT_FALSE(IsRefused("customer, currency, other", "(SELECT *, lag(currency) {1} AS other FROM loans)"));
+}
+
+TEST(PickedRowsTest, RefusesTheLatestRowPerKeyButNotTheirTotal) {
+  for (const char* rows :
+       {"loans WHERE id IN (SELECT max(id) FROM loans GROUP BY customer)",
+        "loans WHERE id IN (SELECT quantile_disc(id, 0.3) FROM loans GROUP BY customer)",
+        "loans WHERE opened = (SELECT max(opened) {0})", "loans WHERE opened <= (SELECT min(opened) {0})",
+        "loans WHERE opened >= ALL (SELECT opened {0})",
+        "loans WHERE NOT EXISTS ({0} AND other.opened > loans.opened)",
+        "loans WHERE NOT EXISTS ({0} AND other.opened - loans.opened > 0)",
+        "loans WHERE (SELECT min(name) {0} AND other.opened > loans.opened) IS NULL",
+        "loans JOIN (SELECT customer, max(opened) AS opened FROM loans GROUP BY 1) USING (customer, opened)",
+        ("(SELECT l.* FROM loans l LEFT JOIN loans r ON l.customer = r.customer AND l.id < r.id WHERE r.id "
+         "IS NULL)"),
+        "(FROM loans QUALIFY lag(id) {1} IS NULL)", "(FROM loans QUALIFY lag(1, 1, 0) {1} = 0)",
+        "(FROM loans QUALIFY lead(opened, 1, DATE '9999-12-31') {1} = DATE '9999-12-31')",
+        "(FROM loans QUALIFY opened = first_value(opened) {1})"}) {
+    EXPECT_TRUE(IsRefused("customer", rows)) << rows;
+    EXPECT_FALSE(IsRefused("currency", rows)) << rows;
+  }
+  EXPECT_TRUE(IsRefused("currency", "loans WHERE id = (SELECT min(id) FROM loans)"));
+  EXPECT_TRUE(IsRefused("c.customer",
+                        "(SELECT *, DATE '2030-01-01' AS day FROM customers) c ASOF JOIN loans l ON "
+                        "c.customer = l.customer AND day >= opened"));
+}
+
+TEST(PickedRowsTest, FollowsTheSelectionIntoCallsAndGroups) {
+  const char* rows = "(SELECT *, max(opened) OVER (PARTITION BY customer) AS latest FROM loans)";
+  for (const char* call : {"sum(amount) FILTER (opened = latest)", "sum(if(opened < latest, 0, amount))",
+                           "sum(amount * (latest - opened = 0)::INTEGER)"})
+    EXPECT_TRUE(IsRefused("customer", rows, call)) << call;
+  EXPECT_TRUE(IsRefused("customer, opened < latest", rows));
+  for (const char* call : {"sum(amount) FILTER (opened < latest)", "count(*) FILTER (opened = latest)",
+                           "sum(amount) FILTER (opened >= latest - 90)"})
+    EXPECT_FALSE(IsRefused("customer", rows, call)) << call;
+}
+
+TEST(PickedRowsTest, AcceptsConditionsThatKeepManyRowsPerKey) {
+  for (const char* rows :
+       {"loans WHERE reported = (SELECT max(reported) {0})",
+        "loans WHERE year(opened) = (SELECT year(max(opened)) {0})",
+        "loans WHERE amount >= (SELECT median(amount) {0})",
+        "loans WHERE opened >= (SELECT min(opened) {0} AND amount > 9)",
+        "loans WHERE id NOT IN (SELECT min(id) FROM loans GROUP BY customer)",
+        "loans WHERE id IN (SELECT min(id) FROM loans GROUP BY customer, opened, amount)",
+        "loans WHERE NOT EXISTS ({0} AND other.opened BETWEEN loans.opened + 1 AND loans.opened + 30)",
+        "(FROM loans QUALIFY lag(id) {1} IS NOT NULL)"})
+    EXPECT_FALSE(IsRefused("customer", rows)) << rows;
+}
+
+}  // namespace
+}  // namespace tercet
