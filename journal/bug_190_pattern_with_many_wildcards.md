@@ -8,9 +8,7 @@
   and `damerau_levenshtein` exhausted 2 GiB. A task now measures the product of such operands' lengths first, and fails that query above a limit. The worker also ran `std::regex`,
   which recurses per byte, on a `printf` format of any length.
 - **Rejected.** A limit on wildcards stops the crash, but not the exponential time. A translation to RE2 compiles a pattern from the data once per row.
-- **Not fixed.** `regexp_replace(s, 'a*b|a', '', 'g')`, `regexp_extract_all` and `string_split_regex` can take time quadratic in the text, and cannot be cancelled within a vector. A limit on
+- **Not fixed (bug 380).** `regexp_replace(s, 'a*b|a', '', 'g')`, `regexp_extract_all` and `string_split_regex` can take time quadratic in the text, and cannot be cancelled within a vector. A limit on
   the text alone would fail ordinary calls, which are linear.
 - **Tests.** `long_patterns.many_wildcards`, `PatternPrinterTest.*`, `OwnerStatementsTest.PatternsWithManyWildcardsAreAnswered`, `.AQuadraticFunctionOfLongStringsFailsItsQuery`.
 - **Cost.** One more scan for a call whose operands can exceed the limit. The matcher's speed was not measured.
-- **Status of the remainder.** No promise bounds a statement's time, as `docs/local_stage.md` states. With that `regexp_replace`, 20,000 bytes took 1.7 s and 40,000 took 6.1 s, with the right answer.
-  With 1 MB, `cancel` ended the batch, and the owner's next query was answered.

@@ -10,6 +10,7 @@
 #include "common/duckdb_api.h"
 #include "common/error.h"
 #include "common/pattern_matching.h"
+#include "common/reproducible_aggregates.h"
 #include "common/row_literal.h"
 
 namespace tercet {
@@ -137,6 +138,7 @@ DuckDbDatabase::DuckDbDatabase(const DuckDbOptions& options) : state_(std::make_
   OwnedHandle<api::CloseConnection> registration;
   if (api::OpenConnection(state_->handle, &registration.handle) != 0) FailCall(nullptr);
   RegisterPatternFunctions(registration.handle);
+  RegisterReproducibleAggregates(registration.handle);
   DuckDbConnection connection(*this);
   static const std::vector<std::string> kOptimizers = ListOptimizers(connection);
   std::vector<std::string> disabled_optimizers = kOptimizers;
@@ -280,8 +282,3 @@ void DuckDbConnection::InsertRows(std::string_view table, const std::vector<SqlT
 void DuckDbConnection::Cancel() { api::InterruptConnection(state_->connection.handle); }
 
 }  // namespace tercet
-
-#ifdef __SANITIZE_ADDRESS__
-// DuckDB leaks some states of lists and quantiles.
-extern "C" const char* __lsan_default_suppressions() { return "leak:libduckdb.so\n"; }
-#endif

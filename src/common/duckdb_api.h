@@ -27,9 +27,16 @@ struct String {
 
 // Values of duckdb_type.
 inline constexpr int kBooleanTypeId = 1;
+inline constexpr int kDoubleTypeId = 11;
 inline constexpr int kVarcharTypeId = 17;
 
 using FunctionCallback = void (*)(Handle call, Handle chunk, Handle output);
+using StateSizeCallback = uint64_t (*)(Handle call);
+using InitializeCallback = void (*)(Handle call, Handle state);
+using UpdateCallback = void (*)(Handle call, Handle chunk, Handle* states);
+using CombineCallback = void (*)(Handle call, Handle* sources, Handle* targets, uint64_t count);
+using FinalizeCallback = void (*)(Handle call, Handle* states, Handle output, uint64_t count,
+                                  uint64_t offset);
 
 extern "C" {
 State CreateConfig(Handle* config) asm("duckdb_create_config");
@@ -82,6 +89,16 @@ void SetFunctionCallback(Handle function,
 State RegisterFunction(Handle connection, Handle function) asm("duckdb_register_scalar_function");
 void DestroyFunction(Handle* function) asm("duckdb_destroy_scalar_function");
 void SetFunctionError(Handle call, const char* message) asm("duckdb_scalar_function_set_error");
+
+Handle CreateAggregate() asm("duckdb_create_aggregate_function");
+void SetAggregateName(Handle function, const char* name) asm("duckdb_aggregate_function_set_name");
+void AddAggregateParameter(Handle function, Handle type) asm("duckdb_aggregate_function_add_parameter");
+void SetAggregateResultType(Handle function, Handle type) asm("duckdb_aggregate_function_set_return_type");
+void SetAggregateCallbacks(Handle function, StateSizeCallback get_size, InitializeCallback initialize,
+                           UpdateCallback update, CombineCallback combine,
+                           FinalizeCallback finalize) asm("duckdb_aggregate_function_set_functions");
+State RegisterAggregate(Handle connection, Handle function) asm("duckdb_register_aggregate_function");
+void DestroyAggregate(Handle* function) asm("duckdb_destroy_aggregate_function");
 
 uint64_t CountChunkRows(Handle chunk) asm("duckdb_data_chunk_get_size");
 Handle GetChunkVector(Handle chunk, uint64_t column) asm("duckdb_data_chunk_get_vector");

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <limits>
 
 #include "common/row_literal.h"
 #include "plan/analysis/overflow.h"
@@ -96,6 +97,22 @@ std::string PrintCall(AggregateCall call) {
   return text;
 }
 
+bool IsExtremeOfVariableLength(const AggregateCall& call) {
+  return (call.function == Function::kMin || call.function == Function::kMax) &&
+         (call.arguments.front()->type == kVarcharType ||
+          call.arguments.front()->type.kind == TypeKind::kOther);
+}
+
+bool IsQuantileOrMedian(const AggregateCall& call) {
+  return HasProperty(call.function, FunctionProperty::kQuantile) || call.function == Function::kMedian;
+}
+
+// Whether DuckDB's state of `call` owns heap memory.
+bool HasHeapState(const AggregateCall& call) {
+  return call.is_reproducible || HasProperty(call.function, FunctionProperty::kDependsOnRowOrder) ||
+         IsQuantileOrMedian(call) || call.function == Function::kMad || IsExtremeOfVariableLength(call);
+}
+
 std::string PrintFrameBound(std::optional<int64_t> offset, const char* unbounded) {
   if (!offset) return unbounded;
   if (*offset == 0) return "CURRENT ROW";
@@ -119,24 +136,38 @@ class WindowCallPrinter {
     const std::string clause = PrintClause(partitions_, window_.order, frame);
     const bool covers_partition = !frame.excludes_current_row &&
                                   ((!frame.start && !frame.end) || (frame.is_range && window_.order.empty()));
+    if (call.is_reproducible && call.is_distinct && (covers_partition || (frame.is_range && !frame.start)))
+      return PrintWindowCall({SelectFirstOccurrences(call), frame});
     if (call.is_reproducible && !call.is_distinct && !covers_partition) {
       if (call.function == Function::kSum || call.function == Function::kAvg) return PrintSum(call, clause);
+      if (call.function == Function::kProduct)
+        return PrintReproducibleWindowSum(PrintCountedValues(call).front(), {clause, AddIsSortedColumn()},
+                                          call.function);
+      if (call.function == Function::kSkewness || call.function == Function::kKurtosis)
+        return PrintShape(call, clause);
       if (HasSecondOrderMoments(call.function) && (!frame.start || !frame.end))
         return PrintMoment(window_call, clause);
     }
-    return PrintCall(call) + " " + clause;
+    return frame.excludes_current_row ? PrintWithoutCurrentRow(window_call, clause)
+                                      : PrintCall(call) + " " + clause;
   }
 
   // The FROM item of the printed calls.
   std::string PrintSource(const std::string& input) const {
-    Strings items = {"*"};
-    for (const auto& [definition, name] : added_columns_)
-      items.push_back(fmt::format("{} AS {}", definition, name));
-    return added_columns_.empty() ? input : fmt::format("(SELECT {} FROM {})", JoinWithCommas(items), input);
+    return PrintAddedColumns(added_columns_, PrintAddedColumns(first_occurrence_columns_, input));
   }
 
  private:
+  using AddedColumns = std::map<std::string, ColumnId>;  // by definition
+
   static constexpr size_t kMaxSortedPartitionRows = 64;
+
+  static std::string PrintAddedColumns(const AddedColumns& columns, const std::string& input) {
+    Strings items = {"*"};
+    for (const auto& [definition, column] : columns)
+      items.push_back(fmt::format("{} AS {}", definition, GetSqlColumnName(column)));
+    return columns.empty() ? input : fmt::format("(SELECT {} FROM {})", JoinWithCommas(items), input);
+  }
 
   static std::string PrintClause(const std::string& partitions, const std::vector<SortKey>& order,
                                  const WindowFrame& frame) {
@@ -144,6 +175,28 @@ class WindowCallPrinter {
                        frame.is_range ? "RANGE" : "ROWS", PrintFrameBound(frame.start, "UNBOUNDED PRECEDING"),
                        PrintFrameBound(frame.end, "UNBOUNDED FOLLOWING"),
                        frame.excludes_current_row ? " EXCLUDE CURRENT ROW" : "");
+  }
+
+  // With EXCLUDE, the segment tree of DuckDB 1.5.1 leaks one heap state per row.
+  std::string PrintWithoutCurrentRow(const WindowCall& window_call, const std::string& clause) const {
+    auto [call, frame] = window_call;
+    if (IsExtremeOfVariableLength(call)) {
+      Strings extremes = {"NULL"};
+      for (const WindowFrame& part :
+           {WindowFrame{false, frame.start, -1}, WindowFrame{false, 1, frame.end}}) {
+        if (part.start != 0 && part.end != 0)
+          extremes.push_back(PrintCall(call) + " " + PrintClause(partitions_, window_.order, part));
+      }
+      return fmt::format("{}({})", call.function == Function::kMin ? "least" : "greatest",
+                         JoinWithCommas(extremes));
+    }
+    // The quantile of an integer uses no segment tree.
+    if (IsQuantileOrMedian(call) && call.arguments.front()->type == kBooleanType) {
+      call.arguments.front() = MakeCast(call.arguments.front(), kBigintType);
+      if (call.function == Function::kMedian) call.arguments.push_back(MakeConstant(0.5, kDoubleType));
+      call.function = Function::kQuantileDisc;
+    }
+    return PrintCall(call) + " " + clause;
   }
 
   // The arguments of `call`, which are all NULL in the rows that do not count.
@@ -159,10 +212,24 @@ class WindowCallPrinter {
     return values;
   }
 
+  ColumnId DefineColumn(AddedColumns& columns, const std::string& definition) {
+    return columns.try_emplace(definition, next_column_--).first->second;
+  }
+
   std::string AddColumn(const std::string& definition) {
-    return added_columns_
-        .try_emplace(definition, QuoteIdentifier(fmt::format("window column {}", added_columns_.size())))
-        .first->second;
+    return GetSqlColumnName(DefineColumn(added_columns_, definition));
+  }
+
+  // Replaces DISTINCT, with which DuckDB evaluates an ordered call anew for each row, by a filter.
+  AggregateCall SelectFirstOccurrences(AggregateCall call) {
+    const std::string is_first =
+        fmt::format("row_number() OVER ({}, {}{}) = 1", partitions_, JoinWithCommas(PrintCountedValues(call)),
+                    PrintOrder(window_.order));
+    const ExpressionPtr condition =
+        MakeColumn(DefineColumn(first_occurrence_columns_, is_first), kBooleanType);
+    call.filter = call.filter ? MakeConjunction({call.filter, condition}) : condition;
+    call.is_distinct = false;
+    return call;
   }
 
   std::string AddIsSortedColumn() {
@@ -173,6 +240,14 @@ class WindowCallPrinter {
     const std::string value = PrintCountedValues(call).front();
     const std::string sum = PrintReproducibleWindowSum(value, {clause, AddIsSortedColumn()});
     return call.function == Function::kSum ? sum : fmt::format("{} / count({}) {}", sum, value, clause);
+  }
+
+  // DuckDB's own call raises the error for a result that is out of range.
+  std::string PrintShape(AggregateCall call, const std::string& clause) {
+    call.is_reproducible = false;
+    return fmt::format("[{2}, {0} {1}][1]", PrintCall(call), clause,
+                       PrintReproducibleWindowShape(call.function, PrintCountedValues(call).front(),
+                                                    {clause, AddIsSortedColumn()}));
   }
 
   // The frame has one unbounded end, and so the first or the last row that counts.
@@ -202,7 +277,9 @@ class WindowCallPrinter {
 
   const Window& window_;
   std::string partitions_;
-  std::map<std::string, std::string> added_columns_;  // their names, by definition
+  AddedColumns first_occurrence_columns_;
+  AddedColumns added_columns_;                                   // may read first_occurrence_columns_
+  ColumnId next_column_ = std::numeric_limits<ColumnId>::max();  // descends, so that no plan has these IDs
 };
 
 // DuckDB's filter pushdown takes exponential time on the nested unions and joins of an unrolled recursion.
@@ -216,7 +293,9 @@ class PlanPrinter {
 
   std::string PrintStatement(const PlanPtr& plan) {
     CountParents(plan);
-    const std::string body = PrintNode(plan);
+    const bool is_materialized =
+        plan->GetIf<Aggregate>() != nullptr && states_.at(plan.get()).is_materialized;
+    const std::string body = is_materialized ? "SELECT * FROM " + PrintInput(plan) : PrintNode(plan);
     return definitions_.empty() ? body : fmt::format("WITH {} {}", JoinWithCommas(definitions_), body);
   }
 
@@ -254,6 +333,9 @@ class PlanPrinter {
     state.is_materialized = plan->GetIf<Union>() != nullptr && state.join_depth >= kMaxInlinedJoinDepth;
     if (plan->GetIf<Window>() != nullptr || plan->GetIf<Aggregate>() != nullptr) ++state.grouping_depth;
     state.is_materialized |= state.grouping_depth >= kMaxInlinedGroupingDepth;
+    // DuckDB 1.5.1 leaks the heap states of the groups that a LIMIT, an empty join or an error leaves unread.
+    if (const auto* aggregate = plan->GetIf<Aggregate>(); aggregate != nullptr && !aggregate->groups.empty())
+      state.is_materialized |= std::ranges::any_of(aggregate->calls, HasHeapState);
     if (state.is_materialized) state.join_depth = state.grouping_depth = 0;
   }
 

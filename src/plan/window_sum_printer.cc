@@ -2,23 +2,12 @@
 
 #include <fmt/format.h>
 
-#include <cmath>
 #include <map>
 
-#include "common/sql_type.h"
+#include "common/reproducible_aggregates.h"
 
 namespace tercet {
 namespace {
-
-// A value from 2^kMinExponent up to 2^kMaxExponent is an integer of kLimbCount limbs, in units of
-// 2^kUnitExponent. DuckDB sums such BIGINT limbs exactly.
-constexpr int kLimbBitWidth = 62;
-constexpr int kLimbCount = 4;
-constexpr int kUnitExponent = -152;
-constexpr int kMinExponent = kUnitExponent + 52;
-constexpr int kMaxExponent = kUnitExponent + kLimbCount * kLimbBitWidth;
-
-std::string PrintPowerOfTwo(int exponent) { return FormatLiteral(std::ldexp(1.0, exponent), kDoubleType); }
 
 // Over the fields of `m`: the count n, the means x and y, and the sums of products of deviations xx, xy and
 // yy. y is the first argument, and x the last.
@@ -39,25 +28,13 @@ const std::map<Function, std::string>& GetMomentFormulas() {
 
 }  // namespace
 
-std::string PrintReproducibleWindowSum(const std::string& value, const FrameSql& window) {
+std::string PrintReproducibleWindowSum(const std::string& value, const FrameSql& window, Function function) {
   const auto& [frame, is_sorted] = window;
-  const std::string has_limbs =
-      fmt::format("(NOT {1} AND ({0} = 0 OR abs({0}) >= {2} AND abs({0}) < {3}))", value, is_sorted,
-                  PrintPowerOfTwo(kMinExponent), PrintPowerOfTwo(kMaxExponent));
-  // Infinities and NaN have one sum in every order. This term is NULL for a frame without values.
-  std::string sum = fmt::format(
-      "sum(CASE WHEN isfinite({0}) THEN 0 ELSE {0} END) {1} + coalesce(list_aggregate(list_sort(list({0}) "
-      "FILTER (WHERE isfinite({0}) AND NOT {2}) {1}), 'sum'), 0)",
-      value, frame, has_limbs);
-  for (int limb = 0; limb < kLimbCount; ++limb) {
-    const std::string unit = PrintPowerOfTwo(kUnitExponent + limb * kLimbBitWidth);
-    sum += fmt::format(
-        " + CAST(sum(CASE WHEN {0} THEN CAST(trunc({1} / {2}) - trunc({1} / {2} / {3}) * {3} AS BIGINT) ELSE "
-        "0 "
-        "END) {4} AS DOUBLE) * {2}",
-        has_limbs, value, unit, PrintPowerOfTwo(kLimbBitWidth), frame);
-  }
-  return "(" + sum + ")";
+  return fmt::format(
+      "CASE WHEN {2} THEN list_aggregate(list_sort(list({0}) FILTER (WHERE {2}) {1}), '{3}') ELSE {4}({0}) "
+      "{1} END",
+      value, frame, is_sorted, GetFunctionName(function),
+      function == Function::kSum ? kReproducibleSumName : kReproducibleProductName);
 }
 
 bool HasSecondOrderMoments(Function function) { return GetMomentFormulas().contains(function); }
@@ -81,6 +58,34 @@ std::string PrintReproducibleWindowMoment(Function function, const std::vector<s
       "s.n), "
       "0)}}), lambda m: {})[1]",
       sums, GetMomentFormulas().at(function));
+}
+
+// The operations have the order of DecomposeShape in compiler/passes/moments.cc, for the same reason.
+std::string PrintReproducibleWindowShape(Function function, const std::string& value,
+                                         const FrameSql& window) {
+  const bool is_skewness = function == Function::kSkewness;
+  const std::string square = fmt::format("({0} * {0})", value);
+  const std::string sums = fmt::format(
+      "{{n: CAST(count({0}) {1} AS DOUBLE), w: 1 / count({0}) {1}, x: {2}, xx: {3}, xxx: {4}, xxxx: {5}}}",
+      value, window.frame, PrintReproducibleWindowSum(value, window),
+      PrintReproducibleWindowSum(square, window),
+      PrintReproducibleWindowSum(fmt::format("{} * {}", square, value), window),
+      is_skewness ? "0" : PrintReproducibleWindowSum(fmt::format("{0} * {0}", square), window));
+  constexpr const char* kVariance = "(s.w * (s.xx - s.x * s.x * s.w))";
+  const std::string formula =
+      is_skewness
+          ? fmt::format(
+                "CASE WHEN s.n <= 2 THEN NULL WHEN {0} <= 0 THEN CAST('nan' AS DOUBLE) ELSE sqrt(s.n * (s.n "
+                "- 1)) / (s.n - 2) * s.w * "
+                "(s.xxx - 3 * s.xx * s.x * s.w + 2 * pow(s.x, 3) * s.w * s.w) / ({0} * sqrt({0})) END",
+                kVariance)
+          : fmt::format(
+                "CASE WHEN s.n > 3 AND {0} > 0 THEN (s.n - 1) * (s.w * (s.xxxx - 4 * s.xxx * s.x * s.w + 6 * "
+                "s.xx * s.x * s.x * s.w * s.w "
+                "- 3 * pow(s.x, 4) * pow(s.w, 3)) * (s.n + 1) / ({0} * {0}) - 3 * (s.n - 1)) / ((s.n - 2) * "
+                "(s.n - 3)) END",
+                kVariance);
+  return fmt::format("list_transform([{}], lambda s: {})[1]", sums, formula);
 }
 
 }  // namespace tercet

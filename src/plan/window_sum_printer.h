@@ -1,5 +1,6 @@
 // Reproducible floating-point calls over a window frame. DuckDB evaluates a call with ORDER BY anew for each
-// frame, which takes quadratic time if the frames grow with the partition. These forms add exact integers.
+// frame, which takes quadratic time if the frames grow with the partition. These forms use
+// common/reproducible_aggregates.h.
 #pragma once
 
 #include <string>
@@ -14,8 +15,10 @@ struct FrameSql {
   std::string is_sorted;  // constant in each partition: it has few rows, which are added in ascending order
 };
 
-// `value` is the SQL of the argument, which is NULL in the rows that do not count.
-std::string PrintReproducibleWindowSum(const std::string& value, const FrameSql& window);
+// `value` is the SQL of the argument, which is NULL in the rows that do not count. `function` is kSum or
+// kProduct.
+std::string PrintReproducibleWindowSum(const std::string& value, const FrameSql& window,
+                                       Function function = Function::kSum);
 
 // Whether PrintReproducibleWindowMoment supports `function`.
 bool HasSecondOrderMoments(Function function);
@@ -25,5 +28,8 @@ bool HasSecondOrderMoments(Function function);
 // is a finite number.
 std::string PrintReproducibleWindowMoment(Function function, const std::vector<std::string>& values,
                                           const std::vector<std::string>& origins, const FrameSql& window);
+
+// `function` is kSkewness or kKurtosis.
+std::string PrintReproducibleWindowShape(Function function, const std::string& value, const FrameSql& window);
 
 }  // namespace tercet

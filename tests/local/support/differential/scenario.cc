@@ -16,11 +16,23 @@
 #include "tests/local/support/differential/random_select.h"
 #include "tests/local/support/size_bounds.h"
 
+#ifdef __SANITIZE_ADDRESS__
+#include <sanitizer/lsan_interface.h>
+#endif
+
 namespace tercet {
 namespace {
 
 // Keeps a scenario within seconds. A costlier query counts as refused.
 constexpr uint64_t kMaxQueryBytes = 100'000'000;
+
+// DuckDB leaks aggregate states in some random queries. The SQL that Tercet generates for them must not.
+RowSet QueryAsWritten(DuckDbConnection& connection, const std::string& sql) {
+#ifdef __SANITIZE_ADDRESS__
+  const __lsan::ScopedDisabler leak_check_disabler;
+#endif
+  return connection.QueryRows(sql);
+}
 
 // True if DuckDB's answer to `sql` is an error, or has a value other than NULL and 0.
 bool HasInformativeAnswer(DuckDbConnection& connection, const std::string& sql) {
@@ -28,7 +40,7 @@ bool HasInformativeAnswer(DuckDbConnection& connection, const std::string& sql) 
     return !IsNull(value) && value != SqlValue(BigInt(0));
   };
   try {
-    const RowSet answer = connection.QueryRows(sql);
+    const RowSet answer = QueryAsWritten(connection, sql);
     return std::ranges::any_of(answer.rows | std::views::join, is_informative);
   } catch (const DuckDbError&) {
     return true;
@@ -84,7 +96,8 @@ void AddSchemaQueries(RandomSource& random, const DataSetOptions& options, Scena
 // std::nullopt if DuckDB fails for any reason.
 std::optional<RowSet> QueryReference(const SqlDataSet& data_set, const std::string& sql) {
   try {
-    return DuckDbConnection(data_set.reference).QueryRows(sql);
+    DuckDbConnection connection(data_set.reference);
+    return QueryAsWritten(connection, sql);
   } catch (const DuckDbError&) {
     return std::nullopt;
   }
