@@ -108,6 +108,16 @@ class BatchCompiler {
     return imported;
   }
 
+  // The query with any_value in any order, unless the release policy refuses that.
+  std::optional<Query> ImportUnorderedVariant(size_t index) {
+    std::optional<Query> variant;
+    const auto import_variant = [&] {
+      variant = ImportQuery(database_, catalog_, bound_queries_[index], /*orders_any_value=*/false);
+      CheckReleasePolicy(*variant, options_.recipient, searches_[index]->GetAnalyzer());
+    };
+    return CatchRefusal(import_variant) ? std::nullopt : variant;
+  }
+
   void SetOutputColumns(size_t index, std::vector<OutputColumn> columns) {
     for (size_t column = 0; column < columns.size(); ++column)
       columns[column].is_nan_negative = negative_nan_outputs_[index].at(column);
@@ -139,7 +149,7 @@ class BatchCompiler {
       // Whether a query is refused must not depend on the rest of the batch.
       if (!options_.decision_seed) search.ImprovePlan(trial.refusal ? KeyListUses() : key_list_uses);
       if (trial.refusal && !options_.decision_seed)
-        search.TryFallbackPlans(InheritsAnswerOrder(bound_queries_[index]));
+        search.TryFallbackPlans(InheritsAnswerOrder(bound_queries_[index]), ImportUnorderedVariant(index));
       if (trial.refusal) throw UserError(*trial.refusal);
     });
     // A query pays more for a key list that other queries have stopped using.

@@ -162,6 +162,19 @@ TEST_P(ReproducibleResultsTest, RunningSumsDoNotDependOnOtherPartitions) {
         BigInt(2 * 2 * kRowCount / kKeyCount)}});
 }
 
+TEST_P(ReproducibleResultsTest, ReferencesWithDifferentFiltersAgree) {
+  const std::string groups = "WITH g AS (SELECT name, tie, sum(amount) s FROM t GROUP BY 1, 2) ";
+  const std::string pairs = groups + "SELECT count(*) FROM g a JOIN g b ON a.s = b.s WHERE ";
+  ExpectAnswers(
+      {{pairs + "a.name IN ('n1', 'n2') AND b.name IN ('n2', 'n3')", BigInt(2)},
+       {pairs + "a.name = 'n1' AND b.tie = 1", BigInt(1)},
+       {pairs + "a.tie = 0 AND b.tie = 1", BigInt(0)},
+       {groups + "SELECT count(*) FROM g a, g b WHERE a.s <> b.s AND a.name = 'n1' AND b.name > 'n3'",
+        BigInt(8)},
+       {groups + "SELECT max(upper(a.name)) FROM g a JOIN g b ON a.s = b.s WHERE a.name = 'n1'",
+        std::string("N1")}});
+}
+
 INSTANTIATE_TEST_SUITE_P(WorkerCounts, ReproducibleResultsTest, ::testing::Values(1, 4));
 
 }  // namespace

@@ -64,11 +64,13 @@ bool InheritsAnswerOrder(const BoundQuery& bound) {
   }
 }
 
-Query ImportQuery(PublicDatabase& database, const Catalog& catalog, const BoundQuery& bound) {
+Query ImportQuery(PublicDatabase& database, const Catalog& catalog, const BoundQuery& bound,
+                  bool orders_any_value) {
   Query query{.column_names = bound.column_names};
   try {
     PlanAnalyzer analyzer(catalog, database);
-    query.root = importer::OperatorImporter(database, catalog.federation, analyzer).ImportPlan(*bound.plan);
+    query.root = importer::OperatorImporter(database, catalog.federation, analyzer)
+                     .ImportPlan(*bound.plan, orders_any_value);
   } catch (const importer::Json::exception& error) {
     RefuseShape(error);
   }

@@ -34,6 +34,8 @@ bool InheritsAnswerOrder(const BoundQuery& bound);
 // and the fix, unless `sql` is one supported SELECT statement (docs/sql.md).
 // The plan enforces the tables' disclosure rules. `catalog` needs a snapshot of each table that `sql` reads.
 Query ImportQuery(PublicDatabase& database, const Catalog& catalog, const std::string& sql);
-Query ImportQuery(PublicDatabase& database, const Catalog& catalog, const BoundQuery& bound);
+// Without `orders_any_value`, the aggregate any_value ignores the order of its input.
+Query ImportQuery(PublicDatabase& database, const Catalog& catalog, const BoundQuery& bound,
+                  bool orders_any_value = true);
 
 }  // namespace tercet

@@ -94,6 +94,17 @@ void InheritOrder(Window& window, const std::vector<SortKey>& order) {
   if (frame.is_range && reads_frame) frame = {.is_range = false, .end = std::nullopt};
 }
 
+// The groups that belong to every set.
+std::vector<ExpressionPtr> ListCommonGroups(const GroupingSets& grouping) {
+  std::vector<ExpressionPtr> groups;
+  for (size_t index = 0; index < grouping.groups.size(); ++index) {
+    if (std::ranges::all_of(grouping.sets,
+                            [&](const auto& set) { return std::ranges::count(set, index) > 0; }))
+      groups.push_back(grouping.groups[index]);
+  }
+  return groups;
+}
+
 bool SelectsValueByOrder(const Json& call) {
   const Function function = ResolveAggregateFunction(GetString(call, "name"));
   return function == Function::kAnyValue || function == Function::kFirst || function == Function::kLast;
@@ -112,7 +123,8 @@ void SelectFirstValue(PlanAnalyzer& analyzer, Window& window, const Relation& in
 
 }  // namespace
 
-PlanPtr OperatorImporter::ImportPlan(const Json& json) {
+PlanPtr OperatorImporter::ImportPlan(const Json& json, bool orders_any_value) {
+  orders_any_value_ = orders_any_value;
   Relation result = ImportOperator(json);
   result.plan = RestoreOrder(result);
   // An answer holds a list, an INTERVAL and the like as text.
@@ -278,15 +290,17 @@ Relation OperatorImporter::ImportAggregate(const Json& json) {
   const Relation input = ImportOperator(json.at("children").at(0));
   const ExpressionImporter importer = MakeImporter(input);
   GroupingSets grouping{.groups = importer.ImportOutputs(json.at("groups"))};
+  json.at("grouping_sets").get_to(grouping.sets);
   PlanPtr rows = RemoveOrder(input.plan);
   const bool is_ordered = std::ranges::none_of(
       json.at("expressions"), [](const Json& call) { return IsSubqueryCheck(call, "count_star"); });
   std::vector<ImportedAggregate> aggregates;
   for (const Json& call : json.at("expressions")) {
     std::vector<SortKey> order = is_ordered ? input.order : std::vector<SortKey>();
-    if (!order.empty() && json.at("grouping_sets").size() <= 1) {
+    if (!orders_any_value_ && call.at("name") == "any_value") order.clear();
+    if (!order.empty()) {
       order = GetOrderWithinGroups(
-          builder_.GetAnalyzer(), input, grouping.groups,
+          builder_.GetAnalyzer(), input, ListCommonGroups(grouping),
           SelectsValueByOrder(call) ? importer.ImportExpression(call.at("children").at(0)) : nullptr);
     }
     aggregates.push_back(ImportAggregateCall(call, importer, order));
@@ -298,7 +312,6 @@ Relation OperatorImporter::ImportAggregate(const Json& json) {
     }
     rows = RewriteDistinctRowCount(builder_, rows, grouping.groups, grouping.calls.back().call);
   }
-  json.at("grouping_sets").get_to(grouping.sets);
   json.at("grouping_functions").get_to(grouping.grouping_functions);
   if (grouping.sets.empty()) {
     std::vector<size_t>& set = grouping.sets.emplace_back(grouping.groups.size());

@@ -17,6 +17,21 @@ bool IsListing(const Relation& relation) {
          ListScannedColumns(relation.plan).empty();
 }
 
+// The innermost operand that the value of `expression` determines.
+ExpressionPtr StripInjectiveCalls(const ExpressionPtr& expression) {
+  if (IsLosslessCast(expression) ||
+      (expression->kind == ExpressionKind::kCast && expression->type == kVarcharType &&
+       IsExactType(expression->arguments.front()->type)))
+    return StripInjectiveCalls(expression->arguments.front());
+  if (!IsCallOf(expression, {Function::kConcatOperator})) return expression;
+  for (size_t index = 0; index < 2; ++index) {
+    const ExpressionPtr& affix = expression->arguments[index];
+    if (IsConstant(affix) && !IsNullConstant(affix))
+      return StripInjectiveCalls(expression->arguments[1 - index]);
+  }
+  return expression;
+}
+
 ExpressionPtr MakeUnusedKey(const SqlType& type) {
   return MakeConstant(type.kind == TypeKind::kInteger ? SqlValue(BigInt(0)) : SqlValue(), type);
 }
@@ -121,9 +136,11 @@ std::vector<SortKey> GetOrderWithinGroups(PlanAnalyzer& analyzer, const Relation
                                           const std::vector<ExpressionPtr>& groups,
                                           const ExpressionPtr& value) {
   if (input.order.empty() || HasPlaceholder(input.plan)) return input.order;
+  ColumnSet key_columns;
+  for (const ExpressionPtr& group : groups) key_columns.merge(GetPlainColumns({StripInjectiveCalls(group)}));
   const auto is_determined = [&](const ExpressionPtr& expression) {
     return ContainsEqual(groups, expression) ||
-           analyzer.IsDetermined(input.plan, GetPlainColumns(groups), GetColumns(expression));
+           analyzer.IsDetermined(input.plan, key_columns, GetColumns(expression));
   };
   if ((value != nullptr && is_determined(value)) ||
       std::ranges::all_of(input.order, is_determined, &SortKey::expression))

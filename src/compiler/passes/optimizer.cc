@@ -25,6 +25,7 @@
 #include "compiler/passes/expand_quantiles.h"
 #include "compiler/passes/expose_full_join_keys.h"
 #include "compiler/passes/fetch_columns_late.h"
+#include "compiler/passes/filter_below_barriers.h"
 #include "compiler/passes/group_before_lookups.h"
 #include "compiler/passes/group_by_bucket_numbers.h"
 #include "compiler/passes/hoist_call_filters.h"
@@ -114,6 +115,7 @@ constexpr std::array kPasses = {
     kPushFilters,
     kInline,
     Pass{"remove_cleartext_barriers", RemoveCleartextBarriers, PassKind::kRequired, kNormalization},
+    Pass{"filter_below_barriers", FilterBelowBarriers, PassKind::kHeuristic, kNormalization},
     Pass{"merge_window_calls", MergeWindowCalls},
     kPrune,
     Pass{"inline_published_values", InlinePublishedValues, PassKind::kHeuristic},

@@ -117,13 +117,21 @@ class ExpressionPusher {
     });
   }
 
+  // The rows that a secret filter removes stay in their block, so the filter does not narrow their encoding.
+  PlanPtr RemoveSecretFilters(const PlanPtr& plan) const {
+    return TransformBottomUp(plan, [&](const PlanPtr& node) {
+      return node->GetIf<Filter>() != nullptr && context_.IsSecret(node) ? node->inputs.front() : node;
+    });
+  }
+
   // The error is always deferred, even an overflow: owners also evaluate groups that a later filter removes.
   ExpressionPtr PushIfUnsupported(PlanPtr& plan, const ExpressionPtr& expression) {
     if (!context_.IsSecret(plan)) return nullptr;
     PlanPtr extended_plan = plan;
     ExpressionPtr pushed = PushWithDeferredError(extended_plan, expression, PushScope::kAllOperators);
     PlanAnalyzer& analyzer = context_.analyzer;
-    if (!pushed || CanEvaluateOnShares(analyzer.GetDatabase(), expression, analyzer.GetColumnBounds(plan)))
+    if (!pushed || CanEvaluateOnShares(analyzer.GetDatabase(), expression,
+                                       analyzer.GetColumnBounds(RemoveSecretFilters(plan))))
       return nullptr;
     plan = std::move(extended_plan);
     return pushed;

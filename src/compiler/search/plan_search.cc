@@ -6,6 +6,7 @@
 
 #include "compiler/import/ordering.h"
 #include "compiler/passes/moments.h"
+#include "compiler/passes/protect_summands.h"
 #include "plan/analysis/dependency_graph.h"
 #include "plan/canonical_plan.h"
 
@@ -88,16 +89,35 @@ void PlanSearch::ImprovePlan(const KeyListUses& key_list_uses) {
   }
 }
 
-void PlanSearch::TryFallbackPlans(bool is_order_optional) {
+void PlanSearch::TryFallbackPlans(bool is_order_optional, const std::optional<Query>& variant) {
   std::vector<Query> queries = {imported_};
   if (best_.refusal && is_order_optional && IsOrdered(imported_.root)) {
     queries.emplace_back(imported_).root = importer::RemoveOrder(imported_.root);
     RestartSearch(queries.back(), {});
   }
+  if (best_.refusal && variant && GetFingerprint(variant->root) != GetFingerprint(imported_.root)) {
+    queries.push_back(*variant);
+    RestartSearch(*variant, {});
+  }
   for (const Query& query : queries) {
     if (best_.refusal && std::ranges::any_of(ListNodes(query.root), HasMoment))
       RestartSearch(query, {{kOmitMomentRounding, 1}});
   }
+  if (best_.refusal) ExplainProtectedSums();
+}
+
+void PlanSearch::ExplainProtectedSums() {
+  Decisions decisions;
+  PassContext context{analyzer_, decisions};
+  if (ProtectSummands(imported_.root, context) == imported_.root) return;
+  CompileOptions options = options_;
+  options.disabled_passes.insert("protect_summands");
+  PassCache pass_cache;
+  if (RunTrial(analyzer_, imported_, options, {}, nullptr, pass_cache).refusal) return;
+  best_.refusal =
+      "a DOUBLE sum or average that is rounded, cast, compared, ordered, added or subtracted needs each term "
+      "separately; do that in the client, or sum DECIMAL values and divide last. As written, " +
+      best_.refusal.value();
 }
 
 void PlanSearch::RestartSearch(Query query, Alternatives alternatives) {

@@ -30,9 +30,10 @@ class PlanSearch {
   // Runs trials until their Trial::work reaches a budget that depends on this query alone, or no alternative
   // is left.
   void ImprovePlan(const KeyListUses& key_list_uses);
-  // If the best trial is refused, searches again without the answer's order if `is_order_optional`, and
-  // without DuckDB's roundings of moments. Keeps the refusal unless one of these plans is accepted.
-  void TryFallbackPlans(bool is_order_optional);
+  // If the best trial is refused, searches again for `variant`, which has another valid answer, without the
+  // answer's order if `is_order_optional`, and without DuckDB's roundings of moments. Keeps the refusal
+  // unless one of these plans is accepted.
+  void TryFallbackPlans(bool is_order_optional, const std::optional<Query>& variant);
   // Repeats the rejected alternatives of key decisions, under other `key_list_uses`.
   void RetryKeyDecisions(const KeyListUses& key_list_uses);
 
@@ -45,6 +46,8 @@ class PlanSearch {
 
   // Searches from `alternatives` for a plan of `query`, and keeps it if it is accepted.
   void RestartSearch(Query query, Alternatives alternatives);
+  // Extends the refusal if the query would be accepted without protect_summands.h.
+  void ExplainProtectedSums();
   uint64_t ComputeWorkBudget() const;
   std::optional<Change> FindNextChange() const;
   // Keeps `change` if it saves enough. Returns the work of its trial.

@@ -80,11 +80,29 @@ class LengthRules {
     uint64_t length = AddBounds(GetText(0), MultiplyBounds(field_count, longest));
     for (std::sregex_iterator number(format.begin(), format.end(), kNumber), end; number != end; ++number)
       length = AddBounds(length, std::stoull(number->str()));
-    return length;
+    return AddBounds(length, SumWidthArguments(format));
   }
 
  private:
   uint64_t GetText(size_t index) const { return BoundText(call_->arguments[index]->type, arguments_[index]); }
+
+  // If `format` takes a width or precision from an argument, the total of the integers that can be one.
+  uint64_t SumWidthArguments(const std::string& format) const {
+    constexpr uint64_t kMaxWidthArgument = 1'024;
+    int depth = 0;
+    const bool has_variable_width = std::ranges::any_of(format, [&](char character) {
+      if (character == '{') ++depth;
+      if (character == '}') depth = 0;
+      return call_->function == Function::kFormat ? depth > 1 : character == '*';
+    });
+    uint64_t total = 0;
+    for (size_t index = 1; has_variable_width && index < arguments_.size(); ++index) {
+      const BigInt width = arguments_[index].range.GetMagnitude();
+      if (call_->arguments[index]->type.kind == TypeKind::kInteger && width <= kMaxWidthArgument)
+        total += width.get_ui();
+    }
+    return total;
+  }
 
   // Of the argument `index` of format or printf. A number may have a separator after every third digit.
   uint64_t BoundField(size_t index) const {
