@@ -117,10 +117,13 @@ class ExpressionPusher {
     });
   }
 
-  // The rows that a secret filter removes stay in their block, so the filter does not narrow their encoding.
-  PlanPtr RemoveSecretFilters(const PlanPtr& plan) const {
+  // The rows that a secret filter or join removes stay in their block, so it does not narrow their encoding.
+  PlanPtr RemoveSecretConditions(const PlanPtr& plan) const {
     return TransformBottomUp(plan, [&](const PlanPtr& node) {
-      return node->GetIf<Filter>() != nullptr && context_.IsSecret(node) ? node->inputs.front() : node;
+      if (!context_.IsSecret(node)) return node;
+      if (const auto* join = node->GetIf<Join>())
+        return RebuildNode(node, Join{join->type, MakeBoolean(true)}, node->inputs);
+      return node->GetIf<Filter>() != nullptr ? node->inputs.front() : node;
     });
   }
 
@@ -131,7 +134,7 @@ class ExpressionPusher {
     ExpressionPtr pushed = PushWithDeferredError(extended_plan, expression, PushScope::kAllOperators);
     PlanAnalyzer& analyzer = context_.analyzer;
     if (!pushed || CanEvaluateOnShares(analyzer.GetDatabase(), expression,
-                                       analyzer.GetColumnBounds(RemoveSecretFilters(plan))))
+                                       analyzer.GetColumnBounds(RemoveSecretConditions(plan))))
       return nullptr;
     plan = std::move(extended_plan);
     return pushed;

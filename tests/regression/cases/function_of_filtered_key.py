@@ -10,7 +10,12 @@ def check_query(federation: Federation, sql: str, expected_rows: list[list[str]]
     )
     for owner in "bc":
         federation.load_table(owner, "t", "FROM (VALUES ('DE', 1.5), ('US', 4.5)) v(country, rate)")
-    for condition in ("country <> 'US'", "country IN ('DE', 'FR')", "country = 'DE'"):
+    for condition in (
+        "country <> 'US'",
+        "country IN ('DE', 'FR')",
+        "country = 'DE'",
+        "country IN (SELECT unnest(['DE', 'FR']))",
+    ):
         check_rows(federation.run_approved_sql(f"{sql} WHERE {condition}", ["b", "c"]), expected_rows)
 
 
