@@ -4,7 +4,7 @@
 
 **Cause.** For a list without a history, only `append_count` showed an append, and a rewriting append resets it.
 
-**Fix.** Such a list also counts as keeping rows if its files are a strict superset of those of the corrected snapshot. If that one was pruned, nothing shows the append until the next one.
+**Fix.** Such a list also counts as keeping rows if its files are a strict superset of those of the corrected snapshot. Bug 385 covers a pruned one.
 
 **Tests.** `DeliveryDateTest.AnAppendOfAnEarlierReleaseIsRecognizedByItsFiles`.
 

@@ -228,15 +228,17 @@ void ExchangeReader::WriteFiles() {
     if (part.streams.empty()) continue;
     ThrowIfStopped(database_.GetStopToken());
     const RowStreamReader reader(part.streams, part.columns.size());
+    SegmentChecksum checksum;
     ParquetWriter writer(part.files.emplace_back(database_.MakeTemporaryPath()), part.columns,
-                         /*compresses_strings=*/false);
+                         /*compresses_strings=*/false,
+                         [&](std::string_view bytes) { checksum.AddBytes(bytes); });
     for (size_t index = 0; index < part.columns.size(); ++index) {
       ColumnVector column(part.columns[index].type);
       reader.ReadColumn(index, column);
       writer.AppendColumn(column, ListRowIndexes(reader.GetRowCount()));
     }
     writer.WriteFooter();
-    checksums_[part.files.back()] = ComputeSegmentChecksum(part.files.back());
+    checksums_[part.files.back()] = checksum.GetValue();
     part.streams.clear();
   }
   buffered_row_count_ = buffered_byte_count_ = 0;

@@ -132,7 +132,12 @@ void TaskDatabase::RunWithMaxMemory(const std::function<void()>& run_sql) {
     ThrowIfStopped(stop_token_);
   const auto set_limit = [&](bool has_max_memory) {
     has_max_memory_ = has_max_memory;
-    SetMemoryLimit(has_max_memory ? limits_.max_memory_bytes : limits_.memory_bytes);
+    try {
+      SetMemoryLimit(has_max_memory ? limits_.max_memory_bytes : limits_.memory_bytes);
+    } catch (const DuckDbError& error) {
+      // Aggregate states that DuckDB has leaked can exceed the lower limit.
+      if (has_max_memory || error.GetKind() != DuckDbErrorKind::kLimitExceeded) throw;
+    }
   };
   set_limit(true);
   try {
@@ -163,12 +168,17 @@ std::filesystem::path TaskDatabase::MakeTemporaryPath() {
   return directory_.GetPath() / std::to_string(path_count_++);
 }
 
+void TaskDatabase::RunFileChecks() const {
+  for (const auto& check_file : file_checks_) check_file();
+}
+
 void RunWithDatabase(const std::filesystem::path& output_directory, const std::stop_token& stop_token,
                      const std::function<void(TaskDatabase&)>& run_task, const TaskLimits& limits) {
   try {
     std::filesystem::create_directories(output_directory);
     TaskDatabase database(output_directory, stop_token, limits);
     run_task(database);
+    database.RunFileChecks();
     database.ReleaseForReuse();
   } catch (const std::filesystem::filesystem_error& error) {
     throw EnvironmentError(error.what());

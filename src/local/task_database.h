@@ -53,6 +53,9 @@ class TaskDatabase {
   void ReserveUntrackedMemory(uint64_t byte_count);
   // A temporary path that does not exist yet.
   std::filesystem::path MakeTemporaryPath();
+  // RunWithDatabase calls `check_file` after the task, to verify a temporary file that DuckDB has read.
+  void AddFileCheck(std::function<void()> check_file) { file_checks_.push_back(std::move(check_file)); }
+  void RunFileChecks() const;
   // The last call. Starting DuckDB costs more than a small task, so a later task gets the database, but only
   // if it holds no memory or spilled bytes that would count against that task's limits.
   void ReleaseForReuse();
@@ -66,6 +69,7 @@ class TaskDatabase {
   bool has_max_memory_ = false;
   TemporaryDirectory directory_;
   size_t path_count_ = 0;
+  std::vector<std::function<void()>> file_checks_;
   DuckDbDatabase database_;
   DuckDbConnection connection_;
   std::stop_token stop_token_;

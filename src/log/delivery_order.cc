@@ -22,6 +22,11 @@ void DeliveryOrder::RetractSnapshot(uint64_t version) {
 
 void DeliveryOrder::SkipPrunedSnapshots() {
   for (Delivery& delivery : std::views::values(deliveries_)) delivery.is_skipped = delivery.is_pruned;
+  for (const auto& [sort_date, version] : std::views::reverse(positions_)) {
+    Delivery& delivery = deliveries_.at(version);
+    if (!delivery.is_pruned) break;
+    delivery.is_skipped_for_dates = true;
+  }
 }
 
 std::optional<uint64_t> DeliveryOrder::FindLatestVersion() const {
@@ -36,6 +41,7 @@ std::optional<uint64_t> DeliveryOrder::FindVersionForDate(const std::string& bus
   std::optional<uint64_t> undated_version;
   for (const auto& [sort_date, version] : std::views::reverse(positions_)) {
     const Delivery& delivery = deliveries_.at(version);
+    if (delivery.is_skipped_for_dates) continue;
     if (delivery.business_date.empty()) {
       if (!undated_version && !delivery.is_pruned) undated_version = version;
     } else if (delivery.business_date <= business_date) {
@@ -46,7 +52,9 @@ std::optional<uint64_t> DeliveryOrder::FindVersionForDate(const std::string& bus
 }
 
 std::optional<uint64_t> DeliveryOrder::FindPredecessor(const std::string& business_date) const {
-  const auto successor = positions_.upper_bound({business_date, UINT64_MAX});
+  auto successor = positions_.upper_bound({business_date, UINT64_MAX});
+  while (successor != positions_.begin() && deliveries_.at(std::prev(successor)->second).is_skipped_for_dates)
+    --successor;
   if (successor == positions_.begin()) return std::nullopt;
   const uint64_t version = std::prev(successor)->second;
   return deliveries_.at(version).is_pruned ? std::nullopt : std::optional(version);

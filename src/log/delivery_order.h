@@ -21,7 +21,8 @@ class DeliveryOrder {
   // As if it had never been added.
   void RetractSnapshot(uint64_t version);
   // Makes FindLatestVersion skip the deliveries that are pruned now. For a drop of log format 2, whose
-  // release returned to the last stored snapshot, and whose prunings are only inferred.
+  // release returned to the last stored snapshot, and whose prunings are only inferred. The searches by date
+  // skip those that follow the last stored snapshot.
   void SkipPrunedSnapshots();
 
   // True for a pruned snapshot, and false for a retracted one.
@@ -44,6 +45,7 @@ class DeliveryOrder {
     std::string sort_date;
     bool is_pruned = false;
     bool is_skipped = false;
+    bool is_skipped_for_dates = false;
   };
 
   void InsertPosition(uint64_t version, Delivery& delivery);

@@ -179,13 +179,19 @@ std::string EncodeChunkMetadata(const NamedColumn& column, const ParquetChunk& c
 }  // namespace
 
 ParquetWriter::ParquetWriter(const std::filesystem::path& path, std::vector<NamedColumn> columns,
-                             bool compresses_strings)
+                             bool compresses_strings, std::function<void(std::string_view)> observe_bytes)
     : columns_(std::move(columns)),
       file_(GetSystemFileSystem().OpenForWriting(path, WriteMode::kTruncate)),
       compresses_strings_(compresses_strings),
+      observe_bytes_(std::move(observe_bytes)),
       offset_(kMagic.size()) {
   for (NamedColumn& column : columns_) column.type = GetStoredType(column.type);
-  file_->Append(kMagic);
+  WriteBytes(kMagic);
+}
+
+void ParquetWriter::WriteBytes(std::string_view bytes) {
+  if (observe_bytes_) observe_bytes_(bytes);
+  file_->Append(bytes);
 }
 
 void ParquetWriter::AppendColumn(const ColumnVector& vector, std::span<const uint32_t> rows) {
@@ -208,7 +214,7 @@ void ParquetWriter::WriteRowGroup(const std::vector<ParquetChunk>& chunks) {
   uint64_t byte_count = 0;
   for (size_t column = 0; column < chunks.size(); ++column) {
     metadata.push_back(EncodeChunkMetadata(columns_[column], chunks[column], offset_));
-    file_->Append(chunks[column].pages);
+    WriteBytes(chunks[column].pages);
     offset_ += chunks[column].pages.size();
     byte_count += chunks[column].uncompressed_byte_count;
   }
@@ -237,7 +243,7 @@ void ParquetWriter::WriteFooter() {
                            .GetBytes();
   const int64_t length = std::ssize(footer);
   AppendBits(footer, {&length, 1}, 0, 32);
-  file_->Append(footer.append(kMagic));
+  WriteBytes(footer.append(kMagic));
 }
 
 }  // namespace tercet

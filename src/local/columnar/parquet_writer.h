@@ -4,6 +4,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -30,8 +31,9 @@ struct ParquetChunk {
 // Methods throw EnvironmentError if the disk fails. The file is not synced.
 class ParquetWriter {
  public:
+  // `observe_bytes` receives the content of the file as it is written.
   ParquetWriter(const std::filesystem::path& path, std::vector<NamedColumn> columns,
-                bool compresses_strings = true);
+                bool compresses_strings = true, std::function<void(std::string_view)> observe_bytes = {});
 
   // Adds `rows` of `vector`, in that order. Call it for each column in turn, with equally many rows; then it
   // may start again with the first column and further rows.
@@ -39,11 +41,13 @@ class ParquetWriter {
   void WriteFooter();
 
  private:
+  void WriteBytes(std::string_view bytes);
   void WriteRowGroup(const std::vector<ParquetChunk>& chunks);
 
   std::vector<NamedColumn> columns_;  // in their stored types
   std::unique_ptr<WritableFile> file_;
   bool compresses_strings_;
+  std::function<void(std::string_view)> observe_bytes_;
   uint64_t offset_ = 0;
   uint64_t row_count_ = 0;
   size_t next_column_ = 0;

@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "catalog/serialization.h"
+#include "common/crypto.h"
 #include "common/encoding.h"
 #include "local/columnar/key_fingerprints.h"
 #include "local/columnar/parquet_writer.h"
@@ -70,7 +71,8 @@ class MergeTask {
         table_(specification_.rules.table),
         path_(GetOutputPath(context.files.output_directory,
                             kFirstBundleOutput + specification_.key_task_count)),
-        writer_(path_, GetSegmentColumns(table_)),
+        writer_(path_, GetSegmentColumns(table_), /*compresses_strings=*/true,
+                [this](std::string_view bytes) { HashBytes(bytes); }),
         key_bundles_(specification_.key_task_count),
         columns_(table_.columns.size()) {}
 
@@ -98,15 +100,23 @@ class MergeTask {
     writer_.WriteFooter();
     context_.WriteBundles(key_bundles_);
     TaskSummary summary{.columns = columns_, .row_hashes = std::move(row_hashes)};
-    if (row_count_ > 0)
-      summary.segments.push_back({.id = ComputeSegmentId(path_),
+    if (row_count_ > 0) {
+      summary.segments.push_back({.id = EncodeHex(id_hash_.Finish()),
                                   .row_count = row_count_,
-                                  .byte_count = std::filesystem::file_size(path_),
-                                  .checksum = ComputeSegmentChecksum(path_)});
+                                  .byte_count = byte_count_,
+                                  .checksum = checksum_.GetValue()});
+      CheckSegmentFile(path_, summary.segments.back());
+    }
     return summary;
   }
 
  private:
+  void HashBytes(std::string_view bytes) {
+    id_hash_.Update(bytes);
+    checksum_.AddBytes(bytes);
+    byte_count_ += bytes.size();
+  }
+
   const ColumnVector& ReadColumn(const RowStreamReader& reader, size_t column) {
     ThrowIfStopped(context_.stop_token);
     vector_.type = GetStoredType(specification_.columns[column].type);
@@ -149,7 +159,10 @@ class MergeTask {
   const SnapshotSpecification& specification_;
   const TableDefinition& table_;
   const std::filesystem::path path_;
-  ParquetWriter writer_;
+  Sha256 id_hash_;
+  SegmentChecksum checksum_;
+  uint64_t byte_count_ = 0;
+  ParquetWriter writer_;  // its constructor calls HashBytes
   std::vector<Bundle> key_bundles_;
   std::vector<ColumnSummary> columns_;
   ColumnVector vector_{kBigintType};  // reused for each column

@@ -103,6 +103,17 @@ void RowValidator::AddDeclarationChecks(size_t index) {
     checks_.push_back({index, format_inequality(*rules_.owner_value),
                        "is not this organization's value of the owner column"});
   }
+  // DuckDB trusts the type that a Parquet file declares.
+  if (column.type.kind == TypeKind::kDecimal) {
+    const Range range = GetTypeRange(column.type);
+    checks_.push_back(
+        {index,
+         fmt::format("{} NOT BETWEEN {} AND {}", name, FormatLiteral(range.minimum, column.type),
+                     FormatLiteral(range.maximum, column.type)),
+         "has too many digits for " + column.type.name});
+  }
+  if (column.type.kind == TypeKind::kDate)
+    checks_.push_back({index, name + " < DATE '-infinity'", "is not a valid DATE"});
   if (column.type.kind == TypeKind::kOther) {
     const std::string restored =
         fmt::format("TRY_CAST({} AS {})", FormatStoredValue(name, column.type), column.type.name);

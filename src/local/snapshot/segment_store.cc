@@ -42,11 +42,25 @@ std::string ComputeSegmentId(const std::filesystem::path& file) {
 }
 
 uint64_t ComputeSegmentChecksum(const std::filesystem::path& file) {
-  uint64_t checksum = 0;
-  VisitBlocks(file, [&](std::string_view block) {
-    checksum = XXH3_64bits_withSeed(block.data(), block.size(), checksum);
-  });
-  return checksum;
+  SegmentChecksum checksum;
+  VisitBlocks(file, [&](std::string_view block) { checksum.AddBytes(block); });
+  return checksum.GetValue();
+}
+
+void SegmentChecksum::AddBytes(std::string_view bytes) {
+  while (incomplete_block_.size() + bytes.size() >= kBlockBytes) {
+    std::string_view block = bytes.substr(0, kBlockBytes - incomplete_block_.size());
+    bytes.remove_prefix(block.size());
+    if (!incomplete_block_.empty()) block = incomplete_block_.append(block);
+    seed_ = XXH3_64bits_withSeed(block.data(), block.size(), seed_);
+    incomplete_block_.clear();
+  }
+  incomplete_block_.append(bytes);
+}
+
+uint64_t SegmentChecksum::GetValue() const {
+  if (incomplete_block_.empty()) return seed_;
+  return XXH3_64bits_withSeed(incomplete_block_.data(), incomplete_block_.size(), seed_);
 }
 
 void CheckSegmentFile(const std::filesystem::path& file, const Segment& segment) {

@@ -15,6 +15,18 @@ namespace tercet {
 std::string ComputeSegmentId(const std::filesystem::path& file);
 // XXH3 of each block of 256 KiB, seeded with that of the previous one. It is ten times as fast as the ID.
 uint64_t ComputeSegmentChecksum(const std::filesystem::path& file);
+
+// ComputeSegmentChecksum of bytes in memory. A checksum of a file that is read back would include its damage.
+class SegmentChecksum {
+ public:
+  void AddBytes(std::string_view bytes);
+  uint64_t GetValue() const;
+
+ private:
+  uint64_t seed_ = 0;
+  std::string incomplete_block_;
+};
+
 // Throws EnvironmentError unless `file` has the content of `segment`.
 void CheckSegmentFile(const std::filesystem::path& file, const Segment& segment);
 // Calls `read_files` between two checks of `files`, which is parallel to `segments`. Throws EnvironmentError,

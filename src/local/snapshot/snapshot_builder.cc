@@ -83,20 +83,6 @@ uint64_t BoundKeyCount(const SnapshotSpecification& specification, size_t key_in
   return specification.request.base.value().key_counts.at(key_index) + specification.written_row_count;
 }
 
-void RaiseBounds(Manifest& manifest, const Manifest& floor) {
-  manifest.row_bound = std::max(manifest.row_bound, floor.row_bound);
-  for (size_t i = 0; i < std::min(manifest.key_bounds.size(), floor.key_bounds.size()); ++i) {
-    manifest.key_bounds[i] = std::max(manifest.key_bounds[i], floor.key_bounds[i]);
-  }
-  for (size_t i = 0; i < std::min(manifest.columns.size(), floor.columns.size()); ++i) {
-    manifest.columns[i].max_length = std::max(manifest.columns[i].max_length, floor.columns[i].max_length);
-    manifest.columns[i].has_few_values &= floor.columns[i].has_few_values;
-    if (!manifest.columns[i].has_few_values) manifest.columns[i].values.reset();
-    manifest.columns[i].has_repeated_dates |= floor.columns[i].has_repeated_dates;
-    manifest.columns[i].has_small_total &= floor.columns[i].has_small_total;
-  }
-}
-
 // What a declaration implies is not measured: the length of one value of a domain would tell which it is
 // (I2).
 uint64_t GetMaxLength(const TableRules& rules, size_t column, const ColumnSummary& summary) {
@@ -272,6 +258,20 @@ SnapshotJobRunner MakeInProcessRunner(SegmentStore& store, std::filesystem::path
     }
     return summaries;
   };
+}
+
+void RaiseBounds(Manifest& manifest, const Manifest& floor) {
+  manifest.row_bound = std::max(manifest.row_bound, floor.row_bound);
+  for (size_t i = 0; i < std::min(manifest.key_bounds.size(), floor.key_bounds.size()); ++i) {
+    manifest.key_bounds[i] = std::max(manifest.key_bounds[i], floor.key_bounds[i]);
+  }
+  for (size_t i = 0; i < std::min(manifest.columns.size(), floor.columns.size()); ++i) {
+    manifest.columns[i].max_length = std::max(manifest.columns[i].max_length, floor.columns[i].max_length);
+    manifest.columns[i].has_few_values &= floor.columns[i].has_few_values;
+    if (!manifest.columns[i].has_few_values) manifest.columns[i].values.reset();
+    manifest.columns[i].has_repeated_dates |= floor.columns[i].has_repeated_dates;
+    manifest.columns[i].has_small_total &= floor.columns[i].has_small_total;
+  }
 }
 
 uint64_t RoundLengthBound(uint64_t length) {

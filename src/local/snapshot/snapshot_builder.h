@@ -32,6 +32,9 @@ BuiltSnapshot BuildSnapshot(const Catalog& catalog, const SnapshotRequest& reque
 SnapshotJobRunner MakeInProcessRunner(SegmentStore& store, std::filesystem::path scratch_directory,
                                       size_t thread_count = 1);
 
+// Makes each bound of `manifest` at least that of `floor`.
+void RaiseBounds(Manifest& manifest, const Manifest& floor);
+
 // Rounds `length` up to a positive multiple of 4 with at most 4 significant bits.
 uint64_t RoundLengthBound(uint64_t length);
 

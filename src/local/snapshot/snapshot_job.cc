@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "common/error.h"
 #include "local/snapshot/segment_store.h"
@@ -23,6 +24,20 @@ constexpr uint64_t kMaxMergeRows = 6 << 20;
 enum TaskKind : size_t { kSplit, kMerge, kBase, kDomain, kKey, kSearch, kPublicTable, kHash, kCompare };
 constexpr std::array kTaskNames = {"split",  "merge",        "base", "domain", "key",
                                    "search", "public table", "hash", "compare"};
+
+// Appends the non-empty segments of AddSegmentInputs to `paths` and `segments`, and leaves only those in
+// `inputs`.
+void ResolveSegmentInputs(std::vector<std::filesystem::path>& inputs,
+                          std::vector<std::filesystem::path>& paths, Bucket& segments) {
+  const std::vector<std::filesystem::path> all_inputs = std::exchange(inputs, {});
+  const size_t segment_count = all_inputs.size() / 2;
+  for (size_t index = 0; index < segment_count; ++index) {
+    const TaskSummary summary = ParseSummary(ReadFile(all_inputs[segment_count + index]));
+    if (summary.segments.empty()) continue;
+    paths.push_back(inputs.emplace_back(all_inputs[index]));
+    segments.push_back(summary.segments[0]);
+  }
+}
 
 }  // namespace
 
@@ -46,7 +61,7 @@ struct SnapshotJob::State {
       if (specification.key_checks[check].kind == KeyCheck::Kind::kDomain) AddDomainTasks(check);
     }
     if (specification.rules.table.is_public) {
-      AddTask(kPublicTable).inputs = ListSegmentOutputs();
+      AddSegmentInputs(AddTask(kPublicTable), ListSegmentOutputs());
       AddResult();
     }
     AddKeyTasks(kKey);
@@ -79,6 +94,12 @@ struct SnapshotJob::State {
       if (result.segment) outputs.push_back(*result.segment);
     }
     return outputs;
+  }
+
+  // The new `segments`, then the summaries that have their checksums.
+  static void AddSegmentInputs(LocalTask& task, const std::vector<LocalOutput>& segments) {
+    task.inputs = segments;
+    for (const LocalOutput& segment : segments) task.inputs.push_back({segment.task, kSummaryOutput});
   }
 
   void AddSourceTasks(TaskKind kind) {
@@ -158,7 +179,7 @@ struct SnapshotJob::State {
         table.columns[specification.key_checks[key_check].table_columns[0]].domain_source->table;
     size_t task = tasks.size();
     if (source == table.name) {
-      for (const LocalOutput& segment : ListSegmentOutputs()) AddTask(kDomain).inputs = {segment};
+      for (const LocalOutput& segment : ListSegmentOutputs()) AddSegmentInputs(AddTask(kDomain), {segment});
     } else {
       for (const Bucket& bucket : specification.request.domain_tables.at(source).buckets)
         AddSegmentTasks(kDomain, bucket);
@@ -218,7 +239,8 @@ void SnapshotJob::RunTask(size_t task, const LocalTaskFiles& files, std::stop_to
   if (std::error_code error; !std::filesystem::create_directories(files.output_directory, error) && error)
     throw EnvironmentError(
         fmt::format("cannot create {}: {}", files.output_directory.string(), error.message()));
-  const SnapshotTaskContext context{state_->specification, state_->sources[task], files, stop_token};
+  LocalTaskFiles task_files = files;
+  const SnapshotTaskContext context{state_->specification, state_->sources[task], task_files, stop_token};
   TaskSummary summary;
   if (description.kind == kMerge) {
     summary = RunMergeTask(context);
@@ -227,7 +249,10 @@ void SnapshotJob::RunTask(size_t task, const LocalTaskFiles& files, std::stop_to
   } else if (description.kind == kCompare) {
     summary = RunCompareTask(context);
   } else {
-    ReadVerifiedSegments(files.segments, context.sources.segments, [&] {
+    std::vector<std::filesystem::path> paths = files.segments;
+    Bucket segments = context.sources.segments;
+    ResolveSegmentInputs(task_files.inputs, paths, segments);
+    ReadVerifiedSegments(paths, segments, [&] {
       RunWithDatabase(files.output_directory, stop_token,
                       [&](TaskDatabase& database) { summary = state_->RunSqlTask(task, database, context); });
     });

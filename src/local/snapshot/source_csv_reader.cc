@@ -10,6 +10,7 @@
 #include "common/ascii.h"
 #include "common/error.h"
 #include "local/columnar/parquet_writer.h"
+#include "local/snapshot/segment_store.h"
 #include "local/snapshot/source_csv_record_checker.h"
 #include "local/snapshot/source_csv_text.h"
 #include "local/snapshot/source_paths.h"
@@ -49,13 +50,14 @@ std::vector<NamedColumn> ListRowColumns(const CsvLayout& layout) {
 class RowWriter {
  public:
   RowWriter(const TableDefinition& table, const SourceFile& file, const CsvLayout& layout,
-            const std::filesystem::path& path)
+            const std::filesystem::path& path, SegmentChecksum& checksum)
       : table_(table),
         file_(file),
         format_(file.csv_format),
         layout_(layout),
         checker_(table, file, layout),
-        writer_(path, ListRowColumns(layout)),
+        writer_(path, ListRowColumns(layout), /*compresses_strings=*/true,
+                [&checksum](std::string_view bytes) { checksum.AddBytes(bytes); }),
         is_ignored_(layout.field_names.size(), true),
         skips_empty_rows_(SkipsEmptyRows(table, format_, layout)),
         can_be_blank_(std::ranges::all_of(std::views::keys(layout.column_fields), [&](size_t column) {
@@ -189,6 +191,7 @@ CsvReader::CsvReader(TaskDatabase& database, const TableDefinition& table, const
 
 void CsvReader::WriteRows() {
   std::optional<CsvParser> parser;
+  SegmentChecksum checksum;
   std::optional<RowWriter> writer;
   uint64_t first_line_number = 1;
   std::string buffer;
@@ -203,7 +206,7 @@ void CsvReader::WriteRows() {
     if (!parser && (is_file_end || text.size() >= kLayoutTextBytes)) {
       layout_ = FindCsvLayout(database_, table_, file_, text, first_line_number);
       parser.emplace(MakeCsvParser(file_, layout_.separator, layout_.first_data_line_number));
-      writer.emplace(table_, file_, layout_, rows_path_);
+      writer.emplace(table_, file_, layout_, rows_path_, checksum);
     }
     if (parser && writer) {
       while (text.size() > kept_byte_count && text != kByteOrderMark)
@@ -217,6 +220,8 @@ void CsvReader::WriteRows() {
     if (buffer.append(text).size() >= kLayoutTextBytes) parse_buffer(false);
   });
   parse_buffer(true);
+  database_.AddFileCheck(
+      [path = rows_path_, value = checksum.GetValue()] { CheckSegmentFile(path, {.checksum = value}); });
 }
 
 std::string CsvReader::FormatReaderCall() const {

@@ -55,6 +55,8 @@ Conversion ConvertValue(const std::string& value, const SqlType& source, const S
     return ConvertValue(fmt::format("if(isinf({0}), {0}::TIMESTAMP, make_timestamp(epoch_us({0})))", value),
                         ParseType("TIMESTAMP"), target);
   }
+  if (source == kBooleanType && target.kind == TypeKind::kDecimal)
+    return ConvertValue(value + "::BIGINT", kBigintType, target);
   if (source.name == "BLOB" && target == kVarcharType)
     return {fmt::format("decode({})", value), FormatUtf8Check(value)};
   const std::string result = fmt::format("TRY_CAST({} AS {})", value, target.name);

@@ -27,12 +27,12 @@ std::string DescribeParquetError(const std::string& message, const std::filesyst
 }
 
 // DuckDB has one kind of error for a truncated file and for a failed read, and its codecs report a failed
-// allocation as invalid input.
+// allocation as invalid input. It reports any failure of access(2) as a missing file.
 bool IsEnvironmentFault(const DuckDbError& error) {
   constexpr size_t kCodecBytes = 64 << 20;
   return error.GetKind() == DuckDbErrorKind::kInterrupted ||
          error.GetKind() == DuckDbErrorKind::kOutOfMemory || NamesTransientError(error.what()) ||
-         !CanAllocate(kCodecBytes);
+         std::string_view(error.what()).starts_with("IO Error: No files found") || !CanAllocate(kCodecBytes);
 }
 
 }  // namespace

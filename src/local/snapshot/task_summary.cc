@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/crypto.h"
 #include "common/error.h"
 #include "local/snapshot/snapshot_json.h"
 
@@ -22,11 +23,17 @@ void MergeColumnSummary(ColumnSummary& target, const ColumnSummary& source) {
     target.values.insert(source.values.begin(), source.values.end());
 }
 
-std::string SerializeSummary(const TaskSummary& summary) { return nlohmann::json(summary).dump(); }
+std::string SerializeSummary(const TaskSummary& summary) {
+  const std::string json = nlohmann::json(summary).dump();
+  return ComputeSha256Hex(json) + "\n" + json;
+}
 
 TaskSummary ParseSummary(const std::string& text) {
+  const std::string_view json = std::string_view(text).substr(text.find('\n') + 1);
+  if (!text.starts_with(ComputeSha256Hex(json)))
+    throw EnvironmentError("a snapshot task's summary does not match its checksum");
   try {
-    return nlohmann::json::parse(text).get<TaskSummary>();
+    return nlohmann::json::parse(json).get<TaskSummary>();
   } catch (const nlohmann::json::exception&) {
     throw EnvironmentError("a snapshot task's summary is malformed");
   }

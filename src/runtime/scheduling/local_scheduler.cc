@@ -226,11 +226,16 @@ LiveWorker* LocalScheduler::ChooseWorker(TaskIndex index, LiveWorkers& workers,
     if (definition.source_file && name != source_file_workers_.at(*definition.source_file)) continue;
     const JobReport* report = worker.FindJob(key_);
     if (report != nullptr && report->loading.state > RunState::kDone) continue;
+    if (!task.runs.empty() && task.runs[0].worker == worker.GetId()) continue;
     const auto has_segment = [&](const std::string& id) { return worker.report->segments.contains(id); };
-    workers_by_segment_count[std::ranges::count_if(definition.segments, has_segment)].push_back(&worker);
+    // After repeated failures, any worker may fetch the segments.
+    workers_by_segment_count[task.retry_delay.GetFailureCount() > 1
+                                 ? 0
+                                 : std::ranges::count_if(definition.segments, has_segment)]
+        .push_back(&worker);
   }
   if (workers_by_segment_count.empty()) {
-    obstacle_ = "a worker that can run a local task";
+    if (task.runs.empty()) obstacle_ = "a worker that can run a local task";
     return nullptr;
   }
   std::vector<LiveWorker*>& candidates = workers_by_segment_count.rbegin()->second;
@@ -242,8 +247,7 @@ LiveWorker* LocalScheduler::ChooseWorker(TaskIndex index, LiveWorkers& workers,
   if (const std::set<std::string>* names = FindValue(preferred_workers_, index))
     PreferWorkers(candidates, [&](const WorkerReport& report) { return names->contains(report.id.name); });
   std::erase_if(candidates, [&](const LiveWorker* worker) {
-    return !CanAdmitRun(index, *worker) || worker->FindLoadedJob(key_) == nullptr ||
-           (!task.runs.empty() && task.runs[0].worker == worker->GetId());
+    return !CanAdmitRun(index, *worker) || worker->FindLoadedJob(key_) == nullptr;
   });
   if (candidates.empty()) return nullptr;
   // A retry starts its search elsewhere, in case the failure was the worker's.
@@ -263,14 +267,19 @@ void LocalScheduler::StartRun(TaskIndex index, LiveWorkers& workers, RuntimeCloc
   Run run{
       .id = GenerateRandomId(), .worker = worker->GetId(), .assignment = {.task = index}, .start_time = now};
   for (const std::string& segment : definition.segments) {
-    const LiveWorker* holder = worker;
-    for (const LiveWorker& other : std::views::values(workers)) {
-      if (!holder->report->segments.contains(segment)) holder = &other;
+    std::vector<LiveWorker*> holders;
+    for (LiveWorker& other : std::views::values(workers)) {
+      if (other.report->segments.contains(segment)) holders.push_back(&other);
     }
-    if (!holder->report->segments.contains(segment)) {
+    if (holders.empty()) {
       obstacle_ = "a worker that holds a snapshot segment";
       return;
     }
+    PreferWorkers(holders, [&](const WorkerReport& report) { return report.id == worker->GetId(); });
+    PreferWorkers(holders, [&](const WorkerReport& report) {
+      return std::ranges::count(tasks_[index].runs, report.id, &Run::worker) == 0;
+    });
+    const LiveWorker* holder = holders[tasks_[index].retry_delay.GetFailureCount() % holders.size()];
     run.assignment.segments.push_back(GetSegmentFile(holder->GetId().address, segment));
     run.sources.push_back(holder->GetId());
   }

@@ -22,6 +22,19 @@ bool HasLaterSnapshot(const CoordinatorContext& context, const DeliveryRecord& d
   });
 }
 
+// Whether `snapshot`, whose list names `file_count` files, can be an append to a delivery for `date` or an
+// earlier date. The lists of log format 1 name no files.
+bool MayKeepDate(const CoordinatorContext& context, const LoggedSnapshot& snapshot, size_t file_count,
+                 const std::string& date) {
+  return context.log.ReadState([&](const LogState& state) {
+    return std::ranges::any_of(std::views::values(state.GetSnapshots()), [&](const LoggedSnapshot& earlier) {
+      return earlier.log_index < snapshot.log_index && earlier.owner == snapshot.owner &&
+             earlier.record->table == snapshot.record->table && earlier.record->business_date <= date &&
+             (file_count > 1 || earlier.format == 1);
+    });
+  });
+}
+
 // The column of the business date is one whose last value in `correction` is its `date`. Throws UserError if
 // there is one, and `entry` replaces that date in another.
 void CheckReplacedColumn(const TableDefinition& table, const SnapshotImport& entry,
@@ -78,11 +91,14 @@ DeliveryHistory DeliveryCommitter::LoadHistory(const LoggedSnapshot& latest, con
   if (!list.is_history_inferred || list.history.keeps_rows) return list.history;
   const std::optional<LoggedSnapshot> corrected =
       FindPrecedingSnapshot(context_, latest.record->table, latest.owner, date);
-  if (!corrected || replicas_.GetHealth().lost_snapshot_ids.contains(corrected->record->snapshot_id))
-    return list.history;
-  const std::set<uint64_t> hashes = replicas_.LoadList(*corrected).snapshot.source_hashes;
-  list.history.keeps_rows = !hashes.empty() && hashes != list.snapshot.source_hashes &&
-                            std::ranges::includes(list.snapshot.source_hashes, hashes);
+  std::set<uint64_t> hashes;
+  if (corrected && corrected->list_id != latest.list_id &&
+      !replicas_.GetHealth().lost_snapshot_ids.contains(corrected->record->snapshot_id))
+    hashes = replicas_.LoadList(*corrected).snapshot.source_hashes;
+  const std::set<uint64_t>& latest_hashes = list.snapshot.source_hashes;
+  list.history.keeps_rows = hashes.empty()
+                                ? MayKeepDate(context_, latest, latest_hashes.size(), date)
+                                : hashes != latest_hashes && std::ranges::includes(latest_hashes, hashes);
   return list.history;
 }
 
@@ -161,7 +177,8 @@ std::vector<std::string> DeliveryCommitter::CheckPosition() const {
   return warnings;
 }
 
-void DeliveryCommitter::CommitDelivery(DeliveryRecord delivery, DeliveryTracker::Attempt& attempt) const {
+void DeliveryCommitter::CommitDelivery(DeliveryRecord delivery, DeliveryTracker::Attempt& attempt,
+                                       const std::function<void(SnapshotRecord&)>& update_record) const {
   const std::chrono::milliseconds timeout =
       std::max<std::chrono::milliseconds>(std::chrono::milliseconds(request_.timeout_ms), kLogTimeout);
   const auto call_log = [&](const auto& function) {
@@ -181,6 +198,7 @@ void DeliveryCommitter::CommitDelivery(DeliveryRecord delivery, DeliveryTracker:
     const uint64_t checked_index = context_.log.GetIndex();
     CheckPosition();
     for (SnapshotRecord& record : delivery.snapshots) {
+      update_record(record);
       record.base_index = checked_index;
       if (std::ranges::find(request_.imports, record.table, &SnapshotImport::table)->KeepsRows())
         record.kept_version = FindVersion(base_versions_, record.table, context_.organization).value_or(0);

@@ -18,8 +18,10 @@ class DeliveryCommitter {
   std::vector<std::string> CheckPosition() const;
   // Commits once the client has shown that it still waits, provided that CheckPosition holds up to the
   // delivery's own entry. After an EnvironmentError it may still commit, unless one of its tables gets
-  // another snapshot first.
-  void CommitDelivery(DeliveryRecord delivery, DeliveryTracker::Attempt& attempt) const;
+  // another snapshot first. `update_record` is called before each proposal, and sees all snapshots that
+  // precede the record.
+  void CommitDelivery(DeliveryRecord delivery, DeliveryTracker::Attempt& attempt,
+                      const std::function<void(SnapshotRecord&)>& update_record) const;
 
  private:
   bool IsConflict(const SnapshotImport& entry, const LoggedSnapshot& snapshot) const;

@@ -58,11 +58,11 @@ void CheckEarlierDate(const SnapshotImport& request, const std::string& latest_d
   const std::string& date = request.business_date;
   if (date.empty() || date >= latest_date) return;
   if (KeepsDate(latest_history, date)) {
-    throw UserError(fmt::format(
-        "the delivery of {0} for {1} keeps the rows of earlier dates, so it and all later ones would lack "
-        "this "
-        "one for {2}; add these rows with --replace COLUMN={2} --as-of {1}, or first add all rows for {1}",
-        request.table, latest_date, date));
+    throw UserError(
+        fmt::format("the delivery of {0} for {1} keeps the rows of earlier dates, or may do so, and it and "
+                    "all later ones would lack this one for {2}; add these rows with --replace COLUMN={2} "
+                    "--as-of {1}, or first add all rows for {1}",
+                    request.table, latest_date, date));
   }
   if (!request.KeepsRows()) return;
   throw UserError(

@@ -53,10 +53,13 @@ std::optional<SnapshotInfo> FindAddedSnapshot(const CoordinatorContext& context,
   });
 }
 
+std::string GenerateSnapshotId(const std::string& request_id) {
+  return request_id + "." + EncodeHex(GenerateRandomBytes(8));
+}
+
 SnapshotRecord MakeSnapshotRecord(const Federation& federation, const SnapshotImport& request) {
   const TableDefinition& table = federation.tables.at(request.table);
-  SnapshotRecord record{request.request_id + "." + EncodeHex(GenerateRandomBytes(8)), federation.policy_hash,
-                        table.name};
+  SnapshotRecord record{GenerateSnapshotId(request.request_id), federation.policy_hash, table.name};
   record.business_date = request.business_date;
   for (const ColumnDefinition& column : table.columns) record.column_names.push_back(column.name);
   for (const std::vector<size_t>& key : table.keys) {
@@ -329,14 +332,40 @@ DeliveryRecord PrepareDelivery(const ImportContext& import_context,
   return delivery;
 }
 
+// Another delivery may have published larger bounds since `record` was built (I2). A segment list is
+// immutable, so the raised manifest gets a new snapshot ID.
+void RaiseToPublishedBounds(const ImportContext& import_context, SnapshotRecord& record) {
+  if (record.IsPublic()) return;
+  const CoordinatorContext& context = import_context.context;
+  const nlohmann::json built_manifest = record.manifest;
+  RaiseBounds(record.manifest, CollectPublishedBounds(context, record));
+  if (nlohmann::json(record.manifest) == built_manifest) return;
+  StoredList list = import_context.replicas.LoadList({.owner = context.organization,
+                                                      .record = std::make_shared<SnapshotRecord>(record),
+                                                      .list_id = record.snapshot_id});
+  list.snapshot.manifest = record.manifest;
+  record.snapshot_id = GenerateSnapshotId(record.snapshot_id.substr(0, record.snapshot_id.rfind('.')));
+  import_context.replicas.StoreSegmentList(context, record.snapshot_id, std::move(list),
+                                           import_context.reservation);
+}
+
 // The client has resolved names with its own federation file, or under a policy that has since been replaced.
-// New trailing columns change none of its indexes.
+// New trailing columns change none of its indexes. But `--all --replace` may name one, and a dry run prints
+// their bounds.
 void CheckClientSchema(const CoordinatorContext& context, const std::vector<SnapshotImport>& requests) {
+  const bool needs_all_columns = std::ranges::any_of(requests, [](const SnapshotImport& request) {
+    return request.is_dry_run || (request.covers_all_tables && !request.replaced_dates.empty());
+  });
+  const auto has_layout = [&](const TableDefinition& table, const std::string& layout) {
+    return !layout.empty() && DescribeTableLayout(table).starts_with(layout) &&
+           (!needs_all_columns ||
+            layout.starts_with(DescribeTableLayout(table, /*allows_new_columns=*/true)));
+  };
   for (const auto& [name, table] : context.federation.tables) {
     const auto request = std::ranges::find(requests, name, &SnapshotImport::table);
     if (request == requests.end()
             ? !requests.front().covers_all_tables || !CanPublish(table, context.organization)
-            : !request->table_layout.empty() && DescribeTableLayout(table).starts_with(request->table_layout))
+            : has_layout(table, request->table_layout))
       continue;
     throw UserError(fmt::format(
         "{} in table {}; copy the coordinator's files, or repeat the command if the policy has just changed",
@@ -359,11 +388,13 @@ void ImportTables(const CoordinatorContext& context, SnapshotReplicas& replicas,
       }))
     workers.ListStorageWorkers();  // throws before any file is read
   StorageReservation reservation = replicas.MakeReservation();
-  DeliveryRecord delivery =
-      PrepareDelivery({attempt_context, replicas, reservation, std::chrono::milliseconds(request.timeout_ms)},
-                      request.imports, results);
+  const ImportContext import_context{attempt_context, replicas, reservation,
+                                     std::chrono::milliseconds(request.timeout_ms)};
+  DeliveryRecord delivery = PrepareDelivery(import_context, request.imports, results);
   std::ranges::move(warnings, std::back_inserter(results.front().warnings));
-  if (!is_dry_run) committer.CommitDelivery(std::move(delivery), attempt);
+  if (is_dry_run) return;
+  committer.CommitDelivery(std::move(delivery), attempt,
+                           [&](SnapshotRecord& record) { RaiseToPublishedBounds(import_context, record); });
 }
 
 void ConfirmSnapshots(const CoordinatorContext& context, const SnapshotReplicas& replicas,

@@ -145,6 +145,7 @@ ReplicaHealth SnapshotReplicas::VerifyReplicas() {
 
 std::set<std::string> SnapshotReplicas::ConfirmLosses() {
   try {
+    FetchPublicTables(/*only_lost_tables=*/true);
     RepairReplicas();
   } catch (const EnvironmentError& error) {
     spdlog::debug("event=repair_incomplete cause={:?}", error.what());  // it has still updated the health
@@ -249,22 +250,31 @@ bool SnapshotReplicas::IsWorkerRestarting(const std::vector<WorkerInventory>& in
   return Clock::now() - *inventory_absence_time_ < list_loss_timeout_;
 }
 
-void SnapshotReplicas::FetchPublicTables() {
+void SnapshotReplicas::FetchPublicTables(bool only_lost_tables) {
   std::vector<LoggedSnapshot> snapshots = ListLiveSnapshots();
-  std::erase_if(snapshots,
-                [&](const LoggedSnapshot& snapshot) { return snapshot.owner == context_.organization; });
+  {
+    const std::scoped_lock lock(health_mutex_);
+    std::erase_if(lost_public_ids_, [&](const std::string& snapshot_id) {
+      return std::ranges::count(snapshots, snapshot_id, &LoggedSnapshot::list_id) == 0;
+    });
+    std::erase_if(snapshots, [&](const LoggedSnapshot& snapshot) {
+      return snapshot.owner == context_.organization ||
+             (only_lost_tables && !lost_public_ids_.contains(snapshot.list_id));
+    });
+  }
   if (snapshots.empty()) return;
   const std::vector<WorkerInventory> inventories = workers_.CollectInventories();
   RunInParallel(snapshots.size(), [&](size_t index) {
+    bool is_lost = false;
     try {
-      const bool is_lost = !FetchSegments(context_, snapshots[index], inventories);
-      const std::scoped_lock lock(health_mutex_);
-      lost_public_ids_.erase(snapshots[index].record->snapshot_id);
-      if (is_lost) lost_public_ids_.insert(snapshots[index].record->snapshot_id);
+      is_lost = !FetchSegments(context_, snapshots[index], inventories);
     } catch (const EnvironmentError& error) {
       spdlog::info("event=public_table_unavailable table={} cause={:?}", snapshots[index].record->table,
                    error.what());
     }
+    const std::scoped_lock lock(health_mutex_);
+    lost_public_ids_.erase(snapshots[index].record->snapshot_id);
+    if (is_lost) lost_public_ids_.insert(snapshots[index].record->snapshot_id);
   });
 }
 

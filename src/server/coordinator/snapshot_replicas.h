@@ -58,7 +58,7 @@ class SnapshotReplicas {
   // Restores missing replicas, and removes the files of dropped and abandoned snapshots.
   void RepairReplicas();
   // Copies the missing segments of other organizations' large public tables.
-  void FetchPublicTables();
+  void FetchPublicTables(bool only_lost_tables = false);
   // Has every running worker verify all of its segments, repairs, and returns the resulting health.
   ReplicaHealth VerifyReplicas();
   // ReplicaHealth::lost_snapshot_ids after a new repair: a worker may have been restored since the last one.

@@ -75,6 +75,7 @@ std::vector<std::string> ChecksummedStore::ListKeys() const {
   for (const std::string& name : file_system_.ListDirectory(directory_)) {
     if (name.ends_with(kExtension)) keys.push_back(name.substr(0, name.size() - kExtension.size()));
   }
+  std::erase_if(keys, [](const std::string& key) { return !IsIdentifier(key); });  // files of other programs
   return keys;
 }
 

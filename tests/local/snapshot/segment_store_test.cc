@@ -5,6 +5,7 @@
 
 #include "common/crypto.h"
 #include "common/error.h"
+#include "local/snapshot/task_summary.h"
 
 namespace tercet {
 namespace {
@@ -42,6 +43,26 @@ TEST_F(SegmentStoreTest, DetectsAndReplacesACorruptSegment) {
   EXPECT_FALSE(store_.VerifySegment(id_));
   store_.AddSegment(id_, file_);
   EXPECT_TRUE(store_.VerifySegment(id_));
+}
+
+TEST_F(SegmentStoreTest, TheChecksumOfWrittenBytesEqualsThatOfTheFile) {
+  for (const size_t part_bytes : {100'000, 131'072, 600'000}) {
+    SegmentChecksum checksum;
+    std::string content;
+    for (const char character : std::string_view("abcd")) {
+      checksum.AddBytes(std::string(part_bytes, character));
+      content.append(part_bytes, character);
+    }
+    WriteFileAtomically(file_, content);
+    EXPECT_EQ(checksum.GetValue(), ComputeSegmentChecksum(file_));
+  }
+}
+
+TEST(TaskSummaryTest, DetectsAChangedDigit) {
+  std::string text = SerializeSummary({.segments = {{.row_count = 12'345}}});
+  EXPECT_EQ(ParseSummary(text).segments.at(0).row_count, 12'345);
+  text[text.rfind("12345")] = '2';
+  EXPECT_THROW(ParseSummary(text), EnvironmentError);
 }
 
 TEST(ReadVerifiedSegmentsTest, DetectsDamageThatIsRepairedOrCausesAnError) {

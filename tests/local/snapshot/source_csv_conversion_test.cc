@@ -359,6 +359,21 @@ TEST(CsvConversionTest, RefusesQuotesAroundManyValuesOfOtherColumns) {
               HasSubstr("7,8|3.5|2\n"));
 }
 
+TEST(CsvConversionTest, FailsATaskWhoseTemporaryCopyIsDamaged) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.GetPath() / "t.csv";
+  WriteFileAtomically(path, "id\n1\n");
+  const TableDefinition table = ParseSchema("CREATE TABLE t (id INTEGER)").at("t");
+  const SourceFile file = InspectSourceFile(table, path);
+  const auto damage_copy = [&](TaskDatabase& database) {
+    FormatSourceRows(database, table, file);
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(directory.GetPath() / "task")) {
+      if (entry.is_regular_file()) std::filesystem::resize_file(entry.path(), 1);
+    }
+  };
+  EXPECT_THROW(RunWithDatabase(directory.GetPath() / "task", {}, damage_copy), EnvironmentError);
+}
+
 TEST(CsvConversionTest, FindsATotalWhoseLabelHasNoSpace) {
   const std::string columns = "name VARCHAR, amount INTEGER";
   for (const char* label : {"GrandTotal", "GRANDTOTAL:", "Grand_Total", "sub_total"}) {

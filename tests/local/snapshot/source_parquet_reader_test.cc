@@ -255,6 +255,12 @@ TEST_F(ParquetSourceReaderTest, DoesNotDecodeAPartitionValueOfFastparquet) {
   EXPECT_EQ(ReadValue("VARCHAR", "V=A%41/t.parquet"), "AA");
 }
 
+TEST_F(ParquetSourceReaderTest, ConvertsTrueOnlyToADecimalThatHoldsOne) {
+  WriteRow("TRUE AS v");
+  EXPECT_EQ(ReadValue("DECIMAL(3,2)"), "1.00");
+  EXPECT_THAT(ReadValue("DECIMAL(2,2)"), HasSubstr("does not convert"));
+}
+
 TEST_F(ParquetSourceReaderTest, RefusesAConcatenationOfFiles) {
   WriteRow("'PAR1PAR1' AS v");
   EXPECT_EQ(ReadValue("VARCHAR"), "PAR1PAR1");
