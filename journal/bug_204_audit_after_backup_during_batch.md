@@ -6,6 +6,6 @@
 - **Fix.** A coordinator writes random marks into its ledger, and the computing parties remember the latest one of each of its processes. One party has the mark before a batch starts and before output shares leave. A ledger that lacks a remembered mark counts as lost up to that batch.
 - **Rejected.** Marks in the log would grow it with the duration of batches. Line checksums as marks would let a party test guesses of byte counts.
 - **Tests.** `audit_completeness.audit_after_restore_of_backup_during_batch`, `ledger_rollbacks.restore_*`.
-- **Cost.** A message type, and a file per organization at each party. One round trip and up to three more syncs before each batch start and each release; concurrent releases share a mark. A mark every 2 s during a batch. A whole organization's backup from the last 2 s before a failure in a batch can still lack those seconds' counts.
-- **Open.** After such a restore, `audit` omits the shares sent since the backup and exits with 0. A hung sync of the coordinator's ledger extends the 2 s.
-  `unpublished_ledger_marks.restore_of_backup_after_last_mark` uses that, and is expected to fail.
+- **Cost.** A message type, and a file per organization at each party. One round trip and up to three more syncs before each batch start and each release; concurrent releases share a mark. A mark every 2 s during a batch.
+- **Second fix.** A backup from after the last mark still went unnoticed (`unpublished_ledger_marks.*`). While batches run, a file now notes two file times that no copy keeps. A coordinator that finds other times counts its ledger as lost. That costs one more synced file per batch.
+- **Limit.** A block-level snapshot keeps those times, and is then identical to the disk that a crash would have left. Like a crash, it can lack the last counts.

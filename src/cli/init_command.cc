@@ -71,6 +71,24 @@ void ValidateOptions(const InitOptions& options) {
   }
 }
 
+// A new CA would retire the one that signed the certificates that stay.
+void CheckAuthorityIsPresent(const InitOptions& options) {
+  if (fs::exists(options.directory / "ca.crt") || !fs::is_directory(options.directory)) return;
+  for (const fs::path file_name : GetSystemFileSystem().ListDirectory(options.directory)) {
+    const std::string name = file_name.stem();
+    const bool is_kept_certificate = file_name.extension() == ".crt" &&
+                                     !options.revoked_names.contains(name) &&
+                                     fs::exists(GetConfigPath(options.directory, name));
+    const bool is_published_key =
+        file_name == "ca.key" && fs::exists(GetMemberFilePath(options.directory, options.organization));
+    if (!is_kept_certificate && !is_published_key) continue;
+    throw UserError(
+        fmt::format("{} has {}, but no ca.crt; restore ca.crt and ca.key, or, for a new CA, delete ca.key "
+                    "and the certificates of all nodes and users",
+                    options.directory.string(), file_name.string()));
+  }
+}
+
 // Throws UserError if the options conflict with the files of an earlier `init`.
 void ValidateExistingFiles(const InitOptions& options) {
   const auto check_credentials = [&](Role role, const std::string& name) {
@@ -87,6 +105,7 @@ void ValidateExistingFiles(const InitOptions& options) {
                       path.string(), existing, address));
     }
   };
+  CheckAuthorityIsPresent(options);
   LoadMemberFile(options.directory, options.organization);
   if (const fs::path path = options.directory / kFederationFileName;
       !options.policy_file.empty() && fs::exists(path))

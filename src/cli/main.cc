@@ -21,6 +21,7 @@
 #include "server/coordinator/query_inputs.h"
 #include "server/plans/explanation.h"
 #include "server/plans/query_screen.h"
+#include "server/postgres/parameter_casts.h"
 #include "server/postgres/parameter_types.h"
 #include "server/postgres/system_catalog.h"
 #include "server/sql/template_meaning.h"
@@ -111,7 +112,7 @@ int main(int argument_count, char** arguments) {
     return tercet::ServeIsolatedCall(
         {tercet::kReadSource, tercet::kScreenQuery, tercet::kListQueryTables, tercet::kCompareBoundPlans,
          tercet::kExplainQuery, tercet::postgres::kRunLocalQuery, tercet::postgres::kDescribeFederationQuery,
-         tercet::postgres::kInferParameterTypes});
+         tercet::postgres::kInferParameterTypes, tercet::postgres::kAddWideningCasts});
   }
   tercet::EnableIsolatedCalls();
   return tercet::RunCommandLine(argument_count, arguments);

@@ -35,6 +35,21 @@ void CheckOneBindingPerTemplate(const BatchRecord& batch) {
   }
 }
 
+// Likewise for the layouts of a template, which one approval covers. Requires that the queries are approved.
+void CheckOneBindingPerApproval(const LogState& state, const BatchRecord& batch) {
+  std::map<std::string, QueryArguments> arguments;  // by query ID
+  for (const BatchQuery& query : batch.queries) {
+    if (query.refusal || query.template_id.empty()) continue;
+    for (const std::string& owner : state.ListOwners(batch, query)) {
+      const Approval* approval = state.GetApprovals().FindApproval(owner, query.template_id, batch.recipient,
+                                                                   batch.policy_hash, state.GetFormat());
+      if (arguments.emplace(approval->query.query_id, query.arguments).first->second != query.arguments)
+        throw UserError(
+            fmt::format("the batch binds two layouts of {} to two sets of arguments", query.name));
+    }
+  }
+}
+
 void CheckQueryIndex(const LoggedBatch& batch, size_t query) {
   if (query >= batch.outcomes.size()) {
     throw UserError(fmt::format("batch {} has no query with index {}", batch.record->batch_id, query));
@@ -171,7 +186,8 @@ void LogState::ApplyRecord(const LogEntry& entry, const CompactionRecord& record
   const std::optional<uint64_t> version = FindSnapshotVersion(entry.statement.author, record.snapshot_id);
   if (!version || IsSnapshotDropped(entry.statement.author, record.list_id))
     throw UserError("the compaction was abandoned");
-  if (const auto batch_id = FindPinningBatch(*version))
+  if (const auto batch_id = FindPinningBatch(*version);
+      batch_id && !(record.is_reversal && record.list_id == record.snapshot_id))
     throw UserError(fmt::format("snapshot {} is pinned by the unfinished batch {}", *version, *batch_id));
   snapshots_.at(*version).list_id = record.list_id;
 }
@@ -287,6 +303,7 @@ void LogState::ApplyRecord(const LogEntry& entry, BatchRecord record) {
                     .original_id = record.rerun_of};
   for (size_t query = 0; query < record.queries.size(); ++query)
     batch.outcomes.push_back(AdmitQuery(entry, record, query));
+  if (format_ >= 3 && record.rerun_of.empty()) CheckOneBindingPerApproval(*this, record);
   batch.format = format_;
   if (format_ >= 3) {
     batch.storage_key += "-" + entry.position.hash.substr(0, kStorageHashLength);

@@ -14,7 +14,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SnapshotRecord, snapshot_id, pol
                                                 public_rows, base_index, column_names, key_names,
                                                 public_segments, business_date, kept_version)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DeliveryRecord, snapshots)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CompactionRecord, snapshot_id, list_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CompactionRecord, snapshot_id, list_id, is_reversal)
 inline void to_json(nlohmann::json& json, const DropRecord& record) {
   json = {{"snapshot_id", record.snapshot_id},
           {"is_abandonment", record.is_abandonment},
@@ -45,7 +45,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BatchRecord, batch_id, request_h
                                                 hash_seed, versions, queries, plan_hash, business_date,
                                                 absent_owners, fingerprint_seed, sort_divisor,
                                                 partition_divisor, size_index, disk_percent, rerun_of,
-                                                rerun_queries, is_partitioned)
+                                                rerun_queries, is_partitioned, unaffected_queries)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BatchAliasRecord, batch_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PublishedSize, statistic_id, tables, bound)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SizeRecord, versions, sizes, base_index)

@@ -62,6 +62,8 @@ struct DeliveryRecord {
 struct CompactionRecord {
   std::string snapshot_id;
   std::string list_id;  // random; a DropRecord abandons it as it does a snapshot ID
+  bool is_reversal =
+      false;  // to the first list, after the loss of the later one; a batch may pin the snapshot
 };
 
 // Drops one of the author's snapshots. If it has not been added yet, it never can be.
@@ -167,6 +169,10 @@ struct BatchRecord {
   // Its plan hashes rows into padded partitions, so the recipient logs a ReceiptRecord or a rerun for each
   // output.
   bool is_partitioned = false;
+  // Those of `rerun_queries` that keep the original's approvals under another policy, since that changes
+  // neither their answers nor what their plans may disclose. Each organization checks this claim before it
+  // runs the batch.
+  std::set<size_t> unaffected_queries;
 };
 
 // The author has repeated another organization's batch, which is from now on the author's batch of that ID.

@@ -49,7 +49,8 @@ std::optional<std::string> FindRerunObjection(const LogState& state, const Batch
     return error.what();
   }
   // The acceptance of the original settled the approvals under its own policy.
-  if (rerun.policy_hash == original.policy_hash) return std::nullopt;
+  if (rerun.policy_hash == original.policy_hash || rerun.unaffected_queries.contains(query))
+    return std::nullopt;
   for (const std::string& owner : state.ListOwners(rerun, run)) {
     if (state.GetApprovals().FindApproval(owner, ComputeApprovalHash(run), rerun.recipient,
                                           rerun.policy_hash) == nullptr)

@@ -75,9 +75,11 @@ struct CheckpointRecord {
 struct LocalSettings {
   size_t worker_count = 0;
   uint64_t memory_budget_bytes = UINT64_MAX;  // of the smallest worker
+  std::string compaction_ids;                 // of its snapshots, which determine the order of their rows
 
   using Self = LocalSettings;
-  static constexpr auto kFields = std::tuple(&Self::worker_count, &Self::memory_budget_bytes);
+  static constexpr auto kFields =
+      std::tuple(&Self::worker_count, &Self::memory_budget_bytes, &Self::compaction_ids);
   bool operator==(const LocalSettings&) const = default;
 };
 
@@ -282,6 +284,11 @@ template <typename Map>
 auto* FindValue(Map& map, const typename Map::key_type& key) {
   const auto entry = map.find(key);
   return entry == map.end() ? nullptr : &entry->second;
+}
+
+// An element of BatchSchedule::waiting_for.
+inline std::string DescribeSilentCoordinator(const std::string& organization) {
+  return "the coordinator of " + organization + ", which does not respond";
 }
 
 }  // namespace tercet

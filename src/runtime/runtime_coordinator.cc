@@ -49,6 +49,7 @@ class RuntimeCoordinator::Implementation {
                                                    federation_.network);
     const auto lock = LockForChange();
     if (leader_) leader_->AddBatch(spec.batch_id, graph);
+    party_links_.AddBatch(spec.batch_id, graph->GetPlan());
     batches_.AddBatch(std::move(spec), std::move(graph));
   }
 
@@ -62,6 +63,7 @@ class RuntimeCoordinator::Implementation {
     const auto lock = LockForChange();
     if (leader_) leader_->RemoveBatch(batch_id);
     batches_.RemoveBatch(batch_id);
+    party_links_.RemoveBatch(batch_id);
   }
 
   std::optional<BatchProgress> GetProgress(const std::string& batch_id) {

@@ -116,12 +116,27 @@ void RunFetch(const BatchOptions& options) {
     throw CLI::RuntimeError(kExitFailure);
 }
 
+// Whether this organization has submitted batch `batch_id` for itself. The policy may have had other
+// recipients then.
+bool HasOwnBatch(Client& client, const std::string& batch_id) {
+  try {
+    const BatchStatus status = client.GetStatus(batch_id);
+    return status.submitter == client.GetOrganization() && status.recipient == status.submitter;
+  } catch (const UserError&) {
+    return false;
+  }
+}
+
 BatchStatus SubmitOwnBatch(Client& client, const BatchOptions& options, const std::string& batch_id) {
   const auto start_time = std::chrono::steady_clock::now();
-  const std::string recipient = client.ResolveRecipient(options.recipient);
-  if (recipient != client.GetOrganization()) {
-    throw UserError(
-        fmt::format("only users of {} may fetch these answers; use `tercet submit` instead", recipient));
+  try {
+    const std::string recipient = client.ResolveRecipient(options.recipient);
+    if (recipient != client.GetOrganization()) {
+      throw UserError(
+          fmt::format("only users of {} may fetch these answers; use `tercet submit` instead", recipient));
+    }
+  } catch (const UserError&) {
+    if (!HasOwnBatch(client, batch_id)) throw;
   }
   if (options.approves) client.Approve({ReadQueryFiles(options.query_paths), options.recipient}, start_time);
   std::cerr << fmt::format("submitting batch {}\n", batch_id);

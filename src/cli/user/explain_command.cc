@@ -36,13 +36,12 @@ struct ExplainOptions {
   bool lists_size_statistics = false;
 };
 
-Catalog LoadCatalog(const ExplainOptions& options, const std::vector<QueryText>& queries) {
-  if (!options.manifest_path.empty()) {
+// `client` is null with --manifests.
+Catalog LoadCatalog(const ExplainOptions& options, Client* client, const std::vector<QueryText>& queries) {
+  if (client == nullptr) {
     const Federation federation = LoadFederation(options.federation_path);
     return MakeCatalog(federation, ReadManifestFile(options.manifest_path, federation));
   }
-  if (options.client.config_path.empty()) throw CLI::RequiredError("--config or --manifests");
-  const std::unique_ptr<Client> client = options.client.MakeClient();
   const SnapshotVersions versions = ResolveVersions(*client, options.versions);
   if (!options.saved_manifest_path.empty()) {
     WriteManifestFile(options.saved_manifest_path, client->GetCatalogContent(versions));
@@ -89,13 +88,14 @@ std::vector<std::optional<double>> MeasureRowsPerKey(Client& client, const Catal
   return rows_per_key;
 }
 
-void WriteAdvisedFederation(const ExplainOptions& options, const std::vector<QueryText>& queries) {
+void WriteAdvisedFederation(const ExplainOptions& options, Client* client,
+                            const std::vector<QueryText>& queries) {
   ValidateQueries(queries);
-  const Catalog catalog = LoadCatalog(options, queries);
+  const Catalog catalog = LoadCatalog(options, client, queries);
   const BatchAdvice advice = AdviseBatchKeys(
       catalog, queries, {.recipient = ResolveRecipient(catalog.federation, options.recipient)},
       [&](const std::vector<KeyOrigin>& keys) {
-        return options.measures_keys ? MeasureRowsPerKey(*options.client.MakeClient(), catalog, keys)
+        return options.measures_keys ? MeasureRowsPerKey(*client, catalog, keys)
                                      : std::vector<std::optional<double>>(keys.size());
       });
   WriteFileAtomically(std::filesystem::absolute(options.advised_federation_path),
@@ -108,17 +108,27 @@ void WriteAdvisedFederation(const ExplainOptions& options, const std::vector<Que
 void RunExplain(const ExplainOptions& options) {
   const std::vector<QueryText> queries =
       BindExampleArguments(ReadQueryFiles(options.query_paths), options.arguments);
+  if (options.manifest_path.empty() && options.client.config_path.empty())
+    throw CLI::RequiredError("--config or --manifests");
+  const std::unique_ptr<Client> client =
+      options.manifest_path.empty() ? options.client.MakeClient() : nullptr;
   if (!options.advised_federation_path.empty()) {
-    WriteAdvisedFederation(options, queries);
+    WriteAdvisedFederation(options, client.get(), queries);
     return;
   }
   if (options.lists_size_statistics) {
     std::cout << FormatJson(
-        DescribeSizeStatistics(AddPublisherCopies(LoadCatalog(options, queries)), queries));
+        DescribeSizeStatistics(AddPublisherCopies(LoadCatalog(options, client.get(), queries)), queries));
     return;
   }
-  const Explanation explanation = ExplainQueries(LoadCatalog(options, queries), queries, options.recipient,
-                                                 options.format == "json", !options.omits_advice);
+  const auto explain_queries = [&] {
+    if (client && !options.recipient.empty())
+      client->ResolveRecipient(options.recipient);  // waits for a new one
+    return ExplainQueries(LoadCatalog(options, client.get(), queries), queries, options.recipient,
+                          options.format == "json", !options.omits_advice);
+  };
+  Explanation explanation = explain_queries();
+  while (explanation.has_refusal && client && client->FollowPolicyChange()) explanation = explain_queries();
   std::cout << explanation.text;
   if (explanation.has_refusal) throw CLI::RuntimeError(kExitFailure);
 }

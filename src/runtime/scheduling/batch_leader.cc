@@ -17,8 +17,8 @@ namespace {
 constexpr int kRepairHolderCount = 2;
 
 uint64_t ComputeSettingsDigest(const std::string& owner, const LocalSettings& settings) {
-  const std::string text =
-      fmt::format("{} {} {}", settings.worker_count, settings.memory_budget_bytes, owner);
+  const std::string text = fmt::format("{} {} {}{}", settings.worker_count, settings.memory_budget_bytes,
+                                       owner, settings.compaction_ids);
   return std::stoull(ComputeSha256Hex(text).substr(0, 16), nullptr, 16);
 }
 
@@ -351,7 +351,7 @@ const Participation* BatchLeader::FindParticipation(const std::string& organizat
 void BatchLeader::AddDelay(const std::string& organization, const std::string& default_cause) {
   const BatchReport* const* report = FindValue(reports_, organization);
   if (report == nullptr) {
-    waiting_for_.insert("the coordinator of " + organization + ", which does not respond");
+    waiting_for_.insert(DescribeSilentCoordinator(organization));
   } else {
     waiting_for_.insert(*report == nullptr ? organization + ", which has not started the batch"
                                            : default_cause);

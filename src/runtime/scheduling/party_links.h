@@ -1,11 +1,15 @@
-// Notices that an organization which still reaches the leader is cut off from another computing party. Its
-// runs would hold the parties' memory until their connections time out, and then start again.
+// Notices that an organization which still reaches the leader is cut off from another computing party, or
+// from the builder of a hybrid index. Its runs would hold the parties' memory until their connections time
+// out, and then start again.
 #pragma once
 
+#include <map>
 #include <memory>
-#include <vector>
+#include <set>
+#include <string>
 
 #include "catalog/federation.h"
+#include "plan/batch_plan.h"
 #include "runtime/records.h"
 #include "runtime/support/state_replication.h"
 
@@ -14,17 +18,21 @@ namespace tercet {
 // Not thread-safe.
 class PartyLinks {
  public:
-  // At a computing party other than the leader, registers the handler of the heartbeats, which are empty
-  // reports.
+  // Except at the leader, registers the handler of the heartbeats, which are empty reports.
   PartyLinks(Transport& transport, const Federation& federation, RuntimeTimeouts timeouts);
 
-  // Sends heartbeats unless `report` is empty. While one fails, the result offers no supplies, and shows the
-  // active runs as failed. It is `report` itself at a computing party, without which no batch runs.
+  void AddBatch(const std::string& batch_id, const BatchPlan& plan);
+  void RemoveBatch(const std::string& batch_id) { receivers_.erase(batch_id); }
+
+  // Sends heartbeats for the batches of `report`. While one fails, its batches offer no supplies, and show
+  // their active runs as failed. It is `report` itself at a computing party, without which no batch runs.
   OrganizationReport WithdrawIfCutOff(OrganizationReport report);
 
  private:
   const std::string organization_;
-  std::vector<std::shared_ptr<StatePublisher<OrganizationReport>>> heartbeats_;
+  std::set<std::string> other_parties_;  // without the leader
+  std::map<std::string, std::shared_ptr<StatePublisher<OrganizationReport>>> heartbeats_;  // by organization
+  std::map<std::string, std::set<std::string>> receivers_;  // of this organization's data, by batch ID
 };
 
 }  // namespace tercet

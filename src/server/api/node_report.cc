@@ -9,6 +9,7 @@ namespace tercet {
 const Method<std::string, LedgerState> kGetLedgerState{MakeWorkerMessageType("worker.get_ledger_state")};
 const Method<std::optional<std::string>, BatchSeeds> kGetBatchSeeds{
     MakeWorkerMessageType("worker.get_batch_seeds")};
+const Method<NoBody, std::string> kGetListenerFailure{MakeWorkerMessageType("worker.get_listener_failure")};
 
 bool IsDiskAlmostFull(const std::filesystem::path& directory) {
   return std::filesystem::space(directory).available < kMinFreeDiskBytes;

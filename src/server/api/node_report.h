@@ -19,6 +19,9 @@ extern const Method<std::string, LedgerState> kGetLedgerState;
 // Likewise EgressLedger::GetBatchSeeds.
 extern const Method<std::optional<std::string>, BatchSeeds> kGetBatchSeeds;
 
+// Why a worker could not bind its metrics port; empty if it could, or has none.
+extern const Method<NoBody, std::string> kGetListenerFailure;
+
 // Registers the handlers of kDescribeNode, kGetLedgerState, kGetBatchSeeds and ServeLinkProbes, and at a
 // worker that of ServeFailureCopies.
 void ServeNodeDescription(Transport& transport, const Federation& federation,

@@ -9,6 +9,7 @@
 
 #include "server/answers/packed_rows.h"
 #include "server/api/api.h"
+#include "server/api/bound_statement.h"
 
 namespace tercet {
 
@@ -24,10 +25,10 @@ struct UserServices {
   std::function<BatchStatus(const std::string& batch_id)> cancel_batch;
   std::function<PackedRows(const std::string& batch_id, const std::string& query_name)> fetch_answer;
   std::function<std::vector<SnapshotInfo>()> list_snapshots;
-  // Waits only for the carry-overs of the tables that the query reads.
-  std::function<Catalog(const SnapshotVersions&, const QueryText&)> load_catalog;
+  // See LoadRequestCatalog.
+  std::function<Catalog(const BatchRequest&)> load_catalog;
   // See MatchApprovedQuery.
-  std::function<BatchRequest(const BatchRequest&)> match_approved_query;
+  std::function<BatchRequest(const BatchRequest&, const BoundStatement&)> match_approved_query;
 };
 
 }  // namespace tercet

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <deque>
 #include <mutex>
 #include <thread>
 
@@ -43,12 +44,21 @@ struct Client::State {
         transport(MakeTransportOptions(config, organizations)) {}
 
   const Federation& GetFederation() {
-    std::call_once(federation_flag, [this] {
-      federation = LoadFederation(federation_file);
+    const std::scoped_lock lock(federation_mutex);
+    if (federations.empty()) {
+      Federation federation = LoadFederation(federation_file);
       if (const auto successor = CallCoordinator(kFindPolicySuccessor, federation.policy_hash))
         federation = ParsePolicyDocument(*successor);
-    });
-    return federation;
+      federations.push_back(std::move(federation));
+    }
+    return federations.back();
+  }
+
+  bool FollowPolicyChange() {
+    const auto successor = CallCoordinator(kAwaitPolicySuccessor, GetFederation().policy_hash);
+    const std::scoped_lock lock(federation_mutex);
+    if (successor) federations.push_back(ParsePolicyDocument(*successor));
+    return successor.has_value();
   }
 
   // Repeats `function` while it throws EnvironmentError, until `deadline`; by default, until `timeout` after
@@ -77,6 +87,19 @@ struct Client::State {
                             {.timeout = std::max(timeout, kMinCallTimeout)});
         },
         Clock::now() + timeout);
+  }
+
+  // Follows the policies that are adopted while the command runs.
+  std::pair<Federation, CatalogContent> LoadCatalog(const SnapshotVersions& versions,
+                                                    const std::vector<QueryText>& queries) {
+    while (true) {
+      const Federation& policy = GetFederation();
+      try {
+        return {policy, CallCoordinator(kGetCatalog, {policy.policy_hash, versions, queries})};
+      } catch (const UserError&) {
+        if (!FollowPolicyChange()) throw;
+      }
+    }
   }
 
   // The coordinator also publishes them unasked, so a failure here only delays them.
@@ -112,8 +135,8 @@ struct Client::State {
 
   const std::filesystem::path federation_file;
   const Federation organizations;  // without tables
-  std::once_flag federation_flag;
-  Federation federation;
+  std::mutex federation_mutex;
+  std::deque<Federation> federations;  // the last is current; callers may still refer to the others
   const Endpoint coordinator;
   const std::chrono::milliseconds timeout;
   Transport transport;
@@ -125,6 +148,8 @@ Client::Client(const std::filesystem::path& config_path, std::chrono::millisecon
 Client::~Client() = default;
 
 const Federation& Client::GetFederation() const { return state_->GetFederation(); }
+
+bool Client::FollowPolicyChange() { return state_->FollowPolicyChange(); }
 
 const std::string& Client::GetOrganization() const { return state_->coordinator.organization; }
 
@@ -179,11 +204,12 @@ void Client::PruneSnapshot(uint64_t version) { state_->CallCoordinator(kPruneSna
 
 CatalogContent Client::GetCatalogContent(const SnapshotVersions& versions,
                                          const std::vector<QueryText>& queries) {
-  return state_->CallCoordinator(kGetCatalog, {state_->GetFederation().policy_hash, versions, queries});
+  return state_->LoadCatalog(versions, queries).second;
 }
 
 Catalog Client::GetCatalog(const SnapshotVersions& versions, const std::vector<QueryText>& queries) {
-  return MakeCatalog(state_->GetFederation(), GetCatalogContent(versions, queries));
+  const auto [federation, content] = state_->LoadCatalog(versions, queries);
+  return MakeCatalog(federation, content);
 }
 
 std::vector<ApprovalReport> Client::Approve(const ApprovalRequest& request, Clock::time_point start_time) {

@@ -92,8 +92,12 @@ class Client {
   PolicyChangeInfo VoteForPolicy(const PolicyVote& vote);
   void WithdrawPolicyVote();
 
-  // That of the user's federation file, with the changes that were adopted before the first call.
+  // That of the user's federation file, with the changes that were adopted before the first call, or before
+  // FollowPolicyChange.
   const Federation& GetFederation() const;
+  // Waits until an adopted policy runs. Returns whether that has changed GetFederation, so that a refused
+  // request is worth repeating.
+  bool FollowPolicyChange();
   const std::string& GetOrganization() const;
   // As the function of request_validation.h, under the coordinator's policy.
   std::string ResolveRecipient(const std::string& recipient) const;

@@ -150,6 +150,13 @@ SnapshotVersions SelectBatchVersions(const CoordinatorContext& context, const Ba
   return versions;
 }
 
+void CheckDeliveries(const CoordinatorContext& context, const BatchRequest& request,
+                     const SnapshotVersions& versions) {
+  if (const auto missing = ListMissingInputs(context, request, versions); !missing.empty())
+    throw UserError(
+        fmt::format("deliveries for {} are missing: {}", request.business_date, fmt::join(missing, ", ")));
+}
+
 // Binds the templates. Throws UserError if no query takes one of the arguments.
 std::vector<BatchQuery> MakeBatchQueries(const BatchRequest& request) {
   QueryArguments unused_arguments = request.arguments;
@@ -188,9 +195,7 @@ BatchRecord MakeBatchRecord(const CoordinatorContext& context, const BatchReques
                     .queries = MakeBatchQueries(request),
                     .business_date = request.business_date,
                     .absent_owners = request.absent_owners};
-  if (const auto missing = ListMissingInputs(context, request, batch.versions); !missing.empty())
-    throw UserError(
-        fmt::format("deliveries for {} are missing: {}", request.business_date, fmt::join(missing, ", ")));
+  CheckDeliveries(context, request, batch.versions);
   if (const auto owners = ListMeasuringOwners(context, &batch); !owners.empty())
     throw EnvironmentError(fmt::format("{}{}", kSizeBoundWaitMessage, fmt::join(owners, ", ")));
   if (context.federation.size_disclosure == SizeDisclosure::kApprovedQueries)
@@ -288,6 +293,7 @@ BatchRequest ResolveOrganizations(const CoordinatorContext& context, BatchReques
     if (request.recipient.empty()) request.recipient = batch->record->recipient;
     return request;
   }
+  if (!batch) CheckNoPendingPolicy(context);  // it may add the recipient
   ValidateOrganizations(context.federation, request.absent_owners);
   request.recipient = ResolveRecipient(context.federation, request.recipient);
   return request;
@@ -362,6 +368,7 @@ void RerunQueries(const CoordinatorContext& context, const LoggedBatch& original
     CheckCarryOvers(context, original.record->absent_owners, texts);
   }
   BatchRecord rerun = MakeRerunRecord(context, original, queries);
+  rerun.unaffected_queries = ListUnaffectedQueries(context, *original.record, queries);
   try {
     RefuseObjectedQueries(context, rerun);
     for (bool is_final = false; !is_final;)
@@ -376,6 +383,14 @@ void RerunQueries(const CoordinatorContext& context, const LoggedBatch& original
                             *refusal);
   }
   context.log.CommitRecord(rerun, kLogTimeout);
+}
+
+CatalogContent LoadRequestCatalog(const CoordinatorContext& context, const BatchRequest& request) {
+  context.log.CatchUp(kLogTimeout);
+  CheckCarryOvers(context, request.absent_owners, request.queries, request.arguments);
+  const SnapshotVersions versions = SelectBatchVersions(context, request);
+  CheckDeliveries(context, request, versions);
+  return LoadCatalogContent(context, versions, context.log.GetIndex());
 }
 
 Admission AdmitBatch(const CoordinatorContext& context, const BatchRequest& user_request) {

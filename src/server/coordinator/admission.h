@@ -29,4 +29,8 @@ void RerunQueries(const CoordinatorContext& context, const LoggedBatch& original
 std::shared_ptr<const BatchPlan> CompileWithWorkers(const CoordinatorContext& context,
                                                     const BatchRecord& batch);
 
+// The metadata of the snapshots that a batch for `request` would read. Throws UserError if a delivery for its
+// business date is missing.
+CatalogContent LoadRequestCatalog(const CoordinatorContext& context, const BatchRequest& request);
+
 }  // namespace tercet

@@ -45,7 +45,7 @@ std::optional<LoggedBatch> FindFormat2Rerun(const CoordinatorContext& context, c
 }
 
 void LogReceipt(const CoordinatorContext& context, const LoggedBatch& batch, size_t query) {
-  if (!batch.AwaitsReceipt(query)) return;
+  if (!context.GetBatch(batch.record->batch_id).AwaitsReceipt(query) || context.log.HasLeft()) return;
   try {
     context.log.CommitRecord(ReceiptRecord{batch.record->batch_id, query}, kLogTimeout);
   } catch (const UserError& error) {
@@ -59,7 +59,8 @@ Answers::Answers(const CoordinatorContext& context)
     : context_(context),
       unopened_batches_(context.log),
       store_(context, "answers"),
-      failures_(context.state_directory / "failures", context.file_system) {}
+      failures_(context.state_directory / "failures", context.file_system),
+      purged_outcomes_(context) {}
 
 bool Answers::IsOpened(const LoggedBatch& batch, size_t query) const {
   return errors_.contains({batch.log_index, query});
@@ -91,12 +92,22 @@ void Answers::OpenCommittedOutputs() {
     if (!std::ranges::all_of(batch.ListQueries(QueryOutcome::Kind::kCommitted),
                              [&](size_t query) { return is_settled(batch, query); })) {
       is_stalled = true;
-    } else if (batch.IsFinished()) {
+    } else if (batch.IsFinished() && RepeatReceipts(batch.record->batch_id)) {
       unopened_batches_.RemoveBatch(batch);
     }
   }
   const std::scoped_lock lock(mutex_);
   if (!is_stalled && overflowed_queries_.empty()) stall_reason_.clear();
+}
+
+bool Answers::RepeatReceipts(const std::string& batch_id) {
+  const LoggedBatch batch = context_.GetBatch(batch_id);
+  for (const size_t query : batch.ListQueries(QueryOutcome::Kind::kCommitted)) {
+    if (const std::scoped_lock lock(mutex_); !IsOpened(batch, query)) continue;
+    LogReceipt(context_, batch, query);
+  }
+  return context_.log.ReadState(
+      [&](const LogState& state) { return !state.GetUnreceivedBatchIds().contains(batch_id); });
 }
 
 void Answers::StoreOutcome(const LoggedBatch& batch, size_t query) {
@@ -134,6 +145,24 @@ void Answers::StoreFailure(const std::string& key, const std::string& error) {
   }
 }
 
+void Answers::PreparePurge(const LoggedBatch& original) {
+  if (original.is_purged || original.record->recipient != context_.organization) return;
+  const std::string name = context_.GetBatchName(original);
+  for (size_t query = 0; query < original.outcomes.size(); ++query) {
+    const LoggedBatch batch =
+        context_.log.ReadState([&](const LogState& state) { return GetLastAttempt(state, original, query); });
+    if (!batch.IsFinished())
+      throw UserError(fmt::format("batch {} is running; wait for it or cancel it", name));
+    if (batch.outcomes[query].kind != QueryOutcome::Kind::kCommitted) continue;
+    QueryStatus status;
+    FillStatus(batch, query, status);
+    if (status.state == QueryState::kRunning)
+      throw EnvironmentError(
+          fmt::format("waiting for the answers of batch {0}; see `tercet status {0}`", name));
+    if (status.error) StoreFailure(MakeKey(batch, query), *status.error);
+  }
+}
+
 void Answers::ExchangeFailures() {
   if (!context_.log.ReadState(
           [&](const LogState& state) { return state.GetRecipients().contains(context_.organization); }))
@@ -147,6 +176,27 @@ void Answers::ExchangeFailures() {
       spdlog::debug("event=failures_not_exchanged cause={:?}", error.what());  // the next call retries
     }
   });
+}
+
+void Answers::RestorePurgedFailures() {
+  const std::vector<LoggedBatch> batches = purged_outcomes_.ListUnknownBatches();
+  std::vector<CommittedOutput> outputs;
+  for (const LoggedBatch& batch : batches) {
+    const std::scoped_lock lock(mutex_);
+    // Also those with a stored failure: the requests must not depend on the outcome (I6).
+    for (const size_t query : batch.ListQueries(QueryOutcome::Kind::kCommitted)) {
+      if (!IsOpened(batch, query)) outputs.push_back({&batch, query});
+    }
+  }
+  const auto restore_failure = [&](size_t index) {
+    const auto [batch, query] = outputs[index];
+    const std::optional<std::string> error = OpenErrorClass(context_, *batch, query);
+    if (error) StoreFailure(MakeKey(*batch, query), *error);
+    const std::scoped_lock lock(mutex_);
+    errors_.try_emplace({batch->log_index, query}, error);
+  };
+  RunInParallel(outputs.size(), restore_failure, kMaxConcurrentOutputs);
+  purged_outcomes_.AddKnownBatches(batches);
 }
 
 // A rerun may wait for other batches, which only a coordinator that is ready can cancel, so this throws
@@ -205,6 +255,8 @@ std::optional<PackedAnswer> Answers::OpenOutput(const LoggedBatch& batch, size_t
     }
   });
   const ClearColumn output = OpenShares(shares);
+  // Every organization sees the time of the receipt, so it precedes all work that depends on the rows.
+  if (!HasPartitionOverflow(output)) LogReceipt(context_, batch, query);
   const Answer opened = DecodeAnswer(columns, output);
   PackedAnswer answer{opened.error, opened.rows};
   if (!HasPartitionOverflow(output)) return answer;

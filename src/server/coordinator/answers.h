@@ -12,6 +12,7 @@
 #include "plan/answer.h"
 #include "server/coordinator/batch_worklist.h"
 #include "server/coordinator/context.h"
+#include "server/coordinator/purged_outcomes.h"
 #include "server/coordinator/purged_outputs.h"
 
 namespace tercet {
@@ -33,8 +34,14 @@ class Answers {
   // Returns once every committed output for this organization is opened and stored. One thread calls it.
   // After a partition overflow it logs a rerun, or tries to again in the next call.
   void OpenCommittedOutputs();
+  // Stores the failures of `original`. Throws UserError while it runs, and EnvironmentError until its outputs
+  // are opened.
+  void PreparePurge(const LoggedBatch& original);
   // Copies the stored failures to the live workers, and restores those that only they have.
   void ExchangeFailures();
+  // Asks the computing parties for the error classes of the purged outputs that this disk has not seen. One
+  // thread calls it.
+  void RestorePurgedFailures();
   void RemovePurgedAnswers() { store_.RemovePurgedValues(); }
 
   // Sets the state and error of a query whose output is committed in `batch`, its last attempt: kRunning
@@ -54,6 +61,9 @@ class Answers {
  private:
   bool IsOpened(const LoggedBatch& batch, size_t query) const;  // requires mutex_
   void StoreOutcome(const LoggedBatch& batch, size_t query);
+  // Logs the receipts that the log refused, as it does while this organization is no member. Returns whether
+  // the batch awaits none.
+  bool RepeatReceipts(const std::string& batch_id);
   void StoreFailure(const std::string& key, const std::string& error);
   void RerunOverflowedQueries();
   // std::nullopt if the output reports a partition overflow, so that the answer is that of a rerun.
@@ -63,7 +73,8 @@ class Answers {
   const CoordinatorContext& context_;
   BatchWorklist unopened_batches_;  // for OpenCommittedOutputs only
   PurgeableStore store_;
-  ChecksummedStore failures_;  // Answer::error, which a purge must not turn into a release
+  ChecksummedStore failures_;       // Answer::error, which a purge must not turn into a release
+  PurgedOutcomes purged_outcomes_;  // for RestorePurgedFailures only
   mutable std::mutex mutex_;
   mutable std::condition_variable_any answer_stored_;
   // Answer::error of each opened output, by the batch's log index and the query.

@@ -78,8 +78,20 @@ std::vector<std::string> ListCoveredTexts(PublicDatabase& database, const std::s
           "the meaning of the text depends on its white space or comments; separate its words and operators "
           "by ASCII spaces");
   }
-  if (normalized == sql) return {sql};
-  return {sql, normalized};
+  std::vector<std::string> texts = {sql, normalized, MakeCanonicalLayout(sql)};
+  texts.erase(std::ranges::unique(texts).begin(), texts.end());
+  return texts;
+}
+
+// std::nullopt if `sql` is no template, or if its canonical layout is its own or has another meaning.
+std::optional<QueryTemplate> FindCanonicalTemplate(PublicDatabase& database, const std::string& sql) {
+  const std::string layout = MakeCanonicalLayout(sql);
+  const std::vector<QueryText> bound = BindExampleArguments({{.sql = sql}, {.sql = layout}}, {});
+  std::optional<QueryTemplate> canonical = ParseTemplate(layout);
+  if (!canonical || canonical->ComputeId() == ComputeQueryId(sql) ||
+      ParseWithoutLocations(database, bound[0].sql) != ParseWithoutLocations(database, bound[1].sql))
+    return std::nullopt;
+  return canonical;
 }
 
 // `ids`, and all other IDs of the approvals and requests in `infos` that have one of them.
@@ -188,9 +200,13 @@ void AddApproval(const CoordinatorContext& context, PublicDatabase& database, co
   report.is_approved = IsApproved(context, hashes.front(), record);
   for (const std::string& sql_hash : hashes) {
     approved.sql_hash = sql_hash;
-    approved.sql = sql_hash == hashes.back() ? query.sql : "";
+    approved.sql = sql_hash == ComputeQueryId(query.sql) ? query.sql : "";
     record.queries.push_back(approved);
   }
+  approved.query_template = FindCanonicalTemplate(database, query.sql);
+  if (!approved.query_template) return;
+  approved.sql_hash = approved.query_template->ComputeId();
+  record.queries.push_back(approved);
 }
 
 }  // namespace
@@ -256,6 +272,9 @@ std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context,
       report.refusal = error.what();
     }
   }
+  // The adopted policy may permit the query.
+  if (std::ranges::any_of(reports, [](const ApprovalReport& report) { return report.refusal.has_value(); }))
+    CheckNoPendingPolicy(context);
   if (!request.is_dry_run && !record.queries.empty()) context.log.CommitRecord(record, kLogTimeout);
   return reports;
 }

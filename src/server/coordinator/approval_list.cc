@@ -143,16 +143,19 @@ std::tuple<size_t, bool, size_t> RankSubmission(const CoordinatorContext& contex
   });
 }
 
-// The normalized form of an approved text that differs from `sql` only in white space and comments.
-std::optional<std::string> FindApprovedLayout(const CoordinatorContext& context, const std::string& sql) {
+// The normalized and canonical forms of the approved texts that differ from `sql` only in white space and
+// comments.
+std::vector<Submission> ListApprovedLayouts(const CoordinatorContext& context, const std::string& sql) {
   const std::optional<std::string> query_id = FindCanonicalId(sql);
-  return context.log.ReadState([&](const LogState& state) -> std::optional<std::string> {
+  return context.log.ReadState([&](const LogState& state) {
+    std::vector<Submission> layouts;
     for (const Approval* approval : state.GetApprovals().ListApprovals(context.federation.policy_hash)) {
       if (approval->recipient == context.organization && approval->query.query_id == query_id &&
           !approval->query.sql.empty() && !approval->IsExpiredAt(std::time(nullptr)))
-        return NormalizeSql(approval->query.sql);
+        layouts.push_back({NormalizeSql(approval->query.sql)});
     }
-    return std::nullopt;
+    if (!layouts.empty()) layouts.push_back({MakeCanonicalLayout(sql)});
+    return layouts;
   });
 }
 
@@ -178,10 +181,19 @@ std::vector<Submission> ListTemplateSubmissions(const CoordinatorContext& contex
     const auto arguments = query_template ? MatchTemplate(*query_template, statement) : std::nullopt;
     if (!arguments) continue;
     const bool is_permitted = PermitsArguments(*query_template, *arguments);
-    if (!is_permitted ||
-        HasMeaningOfTemplate(context.federation, statement, query_template->BindArguments(*arguments)))
-      submissions.push_back({sql, *arguments, is_permitted});
+    if (is_permitted &&
+        !HasMeaningOfTemplate(context.federation, statement, query_template->BindArguments(*arguments)))
+      continue;
+    submissions.push_back({sql, *arguments, is_permitted});
+    submissions.push_back({MakeCanonicalLayout(sql), *arguments, is_permitted});
   }
+  return submissions;
+}
+
+// The ways to submit `sql` other than as a template.
+std::vector<Submission> ListTextSubmissions(const CoordinatorContext& context, const std::string& sql) {
+  std::vector<Submission> submissions = {{NormalizeSql(sql)}, {sql}};
+  std::ranges::move(ListApprovedLayouts(context, NormalizeSql(sql)), std::back_inserter(submissions));
   return submissions;
 }
 
@@ -248,20 +260,37 @@ std::vector<ApprovalInfo> ListApprovals(const CoordinatorContext& context) {
   });
 }
 
-BatchRequest MatchApprovedQuery(const CoordinatorContext& context, BatchRequest request) {
+BatchRequest MatchApprovedQuery(const CoordinatorContext& context, BatchRequest request,
+                                const BoundStatement& statement) {
   context.log.CatchUp(kLogTimeout);
   QueryText& query = request.queries.at(0);
-  const std::string normalized = NormalizeSql(query.sql);
   const std::optional<LoggedBatch> batch = context.FindBatch(context.ResolveBatchId(request.batch_id));
   const BatchQuery* logged_query = batch ? &batch->record->queries.at(0) : nullptr;
-  if (batch && CanonicalizeSql(logged_query->sql) == CanonicalizeSql(normalized)) {
+  const auto is_logged_text = [&](const std::string& sql) {
+    return batch && CanonicalizeSql(logged_query->sql) == CanonicalizeSql(sql);
+  };
+  const auto is_approved = [&](const Submission& submission) {
+    return std::get<0>(RankSubmission(context, submission)) > 0;
+  };
+  std::vector<std::string> texts = {statement.uncast_sql};
+  std::ranges::copy(statement.untyped_texts, std::back_inserter(texts));
+  std::erase_if(texts, [&](const std::string& sql) {
+    return sql.empty() ||
+           (!is_logged_text(sql) && std::ranges::none_of(ListTextSubmissions(context, sql), is_approved)) ||
+           !HasSameMeaning(context.federation, statement.sql, sql);
+  });
+  texts.insert(texts.begin(), statement.sql);
+  if (batch && std::ranges::any_of(texts, is_logged_text)) {
     query = {logged_query->name, logged_query->sql};
     return request;
   }
   // The first of the highest rank wins.
-  std::vector<Submission> submissions = {{normalized}, {query.sql}};
-  if (std::optional<std::string> layout = FindApprovedLayout(context, normalized))
-    submissions.push_back({*layout});
+  std::vector<Submission> submissions;
+  for (const std::string& sql : texts)
+    std::ranges::move(ListTextSubmissions(context, sql), std::back_inserter(submissions));
+  // A template declares the types itself.
+  const std::string normalized =
+      NormalizeSql(statement.uncast_sql.empty() ? statement.sql : statement.uncast_sql);
   std::ranges::move(ListTemplateSubmissions(context, normalized, batch ? logged_query->template_id : ""),
                     std::back_inserter(submissions));
   const Submission& best = *std::ranges::max_element(submissions, {}, [&](const Submission& submission) {

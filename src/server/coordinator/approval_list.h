@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "server/api/bound_statement.h"
 #include "server/coordinator/context.h"
 
 namespace tercet {
@@ -21,9 +22,10 @@ RequestedRuns ListRequestedRuns(const LogState& state, const std::string& owner)
 // them.
 std::vector<ApprovalInfo> ListApprovals(const CoordinatorContext& context);
 
-// Rewrites the one query of `request`, whose client may have altered white space and comments and written
-// arguments as literals, into the approved text or template. Its recipient is this organization. Admission
-// checks the approvals as for any other request.
-BatchRequest MatchApprovedQuery(const CoordinatorContext& context, BatchRequest request);
+// Rewrites the one query of `request`, `statement`, whose client may have altered white space and comments
+// and written arguments as literals, into the approved text or template. Its recipient is this organization.
+// Admission checks the approvals as for any other request.
+BatchRequest MatchApprovedQuery(const CoordinatorContext& context, BatchRequest request,
+                                const BoundStatement& statement);
 
 }  // namespace tercet

@@ -8,6 +8,7 @@
 #include "common/threads.h"
 #include "server/coordinator/admission.h"
 #include "server/coordinator/batch_queue.h"
+#include "server/coordinator/carry_over.h"
 #include "server/coordinator/logged_catalog.h"
 
 namespace tercet {
@@ -200,6 +201,10 @@ void BatchExecutor::FailQueriesOfLostSnapshots(const LoggedBatch& batch) {
 
 void BatchExecutor::StartBatch(const LoggedBatch& logged_batch) {
   const BatchRecord& batch = *logged_batch.record;
+  if (!batch.rerun_of.empty() && ListUnaffectedQueries(context_, *context_.GetBatch(batch.rerun_of).record,
+                                                       batch.unaffected_queries) != batch.unaffected_queries)
+    throw UserError(
+        "the rerun needs an approval under the new policy; approve the query, and submit a new batch");
   const CompileInput input = MakeCompileInput(context_, batch);
   const std::shared_ptr<const BatchPlan> plan = CompileWithWorkers(context_, batch);
   VerifyPlan(batch, *plan);

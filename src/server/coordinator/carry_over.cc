@@ -177,6 +177,25 @@ CarryOverVerdicts JudgeCandidates(const CoordinatorContext& context, const Carry
   return verdicts;
 }
 
+std::set<size_t> ListUnaffectedQueries(const CoordinatorContext& context, const BatchRecord& batch,
+                                       std::set<size_t> queries) {
+  if (queries.empty() || batch.policy_hash == context.federation.policy_hash) return {};
+  std::optional<Federation> earlier_policy = FindEarlierPolicy(context, batch.policy_hash);
+  if (!earlier_policy) return {};
+  // A rerun publishes no size, and its query has passed the earlier row-level check.
+  earlier_policy->size_disclosure = context.federation.size_disclosure;
+  for (auto& [name, table] : earlier_policy->tables) table.allow_row_level_release = true;
+  PolicyBinder before(std::move(*earlier_policy));
+  PolicyBinder after(context.federation);
+  std::erase_if(queries, [&](size_t query) {
+    if (query >= batch.queries.size() || batch.queries[query].refusal) return true;
+    const std::optional<ScannedColumns> columns = after.FindReadColumns(batch.queries[query].sql);
+    return !columns || columns != before.FindReadColumns(batch.queries[query].sql) ||
+           !KeepsApproval(before.GetFederation(), context.federation, *columns);
+  });
+  return queries;
+}
+
 std::set<std::string> ListAwaitedCoordinators(const CoordinatorContext& context,
                                               const std::set<std::string>& tables,
                                               const std::set<std::string>& absent_owners) {

@@ -29,6 +29,11 @@ struct CarryOverVerdicts {
 // Throws EnvironmentError if a retry may find an earlier policy.
 CarryOverVerdicts JudgeCandidates(const CoordinatorContext& context, const CarryOverCandidates& candidates);
 
+// Those of `queries` that `batch` was accepted with, and whose rerun under the running policy has the same
+// answer and can disclose no more. Throws as JudgeCandidates does.
+std::set<size_t> ListUnaffectedQueries(const CoordinatorContext& context, const BatchRecord& batch,
+                                       std::set<size_t> queries);
+
 // The organizations whose snapshots of `tables`, or approvals, the running policy still needs to be carried
 // over to, or else the computing parties that those wait for. The private tables of `absent_owners` do not
 // count.

@@ -234,6 +234,17 @@ std::vector<Diagnosis> DiagnoseOrganization(const CoordinatorContext& context, S
   if (std::ranges::all_of(std::span(diagnoses).subspan(first_index), &Diagnosis::is_healthy))
     std::ranges::move(DiagnoseWorkerLinks(context), std::back_inserter(diagnoses));
 
+  for (const WorkerAddress& worker : context.ListLiveWorkers()) {
+    const auto diagnosis = std::ranges::find(diagnoses, "worker " + worker.name, &Diagnosis::subject);
+    if (diagnosis == diagnoses.end() || !diagnosis->is_healthy) continue;
+    try {
+      if (std::string failure = context.CallWorker(worker, kGetListenerFailure, nullptr); !failure.empty())
+        diagnoses.push_back({"metrics of " + worker.name, false, std::move(failure)});
+    } catch (const std::runtime_error& error) {
+      diagnoses.push_back({"metrics of " + worker.name, false, error.what()});
+    }
+  }
+
   if (!context.log.IsReady()) return diagnoses;
   diagnoses.push_back(RunCheck(
       "stored log", [&] { return fmt::format("verified {} entries", context.log.AuditLog().index); }));

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "common/crypto.h"
 #include "common/threads.h"
 
 namespace tercet {
@@ -23,14 +24,27 @@ void MergeMarks(LedgerMarkSet& marks, const LedgerMarkSet& other_marks) {
 }  // namespace
 
 LedgerMarks::LedgerMarks(const CoordinatorContext& context)
-    : context_(context), store_(context.state_directory / "ledger_marks") {
+    : context_(context),
+      activity_marker_(context.state_directory),
+      store_(context.state_directory / "ledger_marks") {
   std::ranges::remove_copy(context.federation.computing_parties, std::back_inserter(witnesses_),
                            context.organization);
+  if (const std::optional<uint64_t> index = activity_marker_.FindCopiedIndex()) {
+    // It stands for the mark that would have followed the backup.
+    const std::string lost_mark = EncodeHex(GenerateRandomBytes(16));
+    own_marks_[lost_mark] = {1, lost_mark, *index};
+    has_unpublished_loss_ = true;
+  }
   if (!context.FindParty(context.organization)) return;
   context.transport.RegisterHandler(kExchangeLedgerMarks.type, [this](const Request& request) {
     return EncodeBody(StoreForeignMarks(request.peer.organization,
                                         ConvertBody<LedgerMarkSet>(DecodeBody(request.payload))));
   });
+}
+
+// The next process publishes a mark before it resumes a batch.
+LedgerMarks::~LedgerMarks() {
+  if (!has_unpublished_loss_) activity_marker_.SetInactive();
 }
 
 LedgerMarkSet LedgerMarks::StoreForeignMarks(const std::string& organization, const LedgerMarkSet& marks) {
@@ -70,6 +84,7 @@ void LedgerMarks::ExchangeMarks(const std::string& witness, std::chrono::millise
                      marks, {timeout, context_.stop_token});
   lock.lock();
   MergeMarks(own_marks_, marks);
+  has_unpublished_loss_ &= marks != own_marks_;
   last_exchanges_[witness] = {std::move(marks), Clock::now()};
 }
 
@@ -94,6 +109,7 @@ void LedgerMarks::PublishMark() {
 void LedgerMarks::TrackBatch(const std::string& batch_id) {
   PublishMark();
   const std::scoped_lock lock(mutex_);
+  activity_marker_.SetActive(own_marks_.at(first_mark_).last_log_index);
   tracked_batch_ids_.insert(batch_id);
 }
 
@@ -119,6 +135,8 @@ void LedgerMarks::UpdateWitnesses() {
            (own_marks_.empty() || Clock::now() < exchange->second.time + kRefreshInterval);
   });
   RunInParallel(names.size(), [&](size_t index) { TryExchangeMarks(names[index]); });
+  const std::scoped_lock lock(mutex_);
+  if (tracked_batch_ids_.empty() && !has_unpublished_loss_) activity_marker_.SetInactive();
 }
 
 void LedgerMarks::FetchMarks() {

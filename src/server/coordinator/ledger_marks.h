@@ -10,6 +10,7 @@
 #include <mutex>
 #include <string>
 
+#include "server/coordinator/activity_marker.h"
 #include "server/coordinator/context.h"
 #include "server/storage/checksummed_store.h"
 
@@ -41,6 +42,7 @@ class LedgerMarks {
  public:
   // Registers the witness's handler.
   explicit LedgerMarks(const CoordinatorContext& context);
+  ~LedgerMarks();
 
   // Call it before data may leave. Returns once the first witness has a mark that was made during the call,
   // so that the restore of any earlier backup is noticed. Throws EnvironmentError.
@@ -76,8 +78,10 @@ class LedgerMarks {
   std::atomic<uint64_t> request_count_ = 0;
   uint64_t published_request_count_ = 0;  // guarded by publication_mutex_
 
-  mutable std::mutex mutex_;  // guards the next four; locked before the log's
+  mutable std::mutex mutex_;  // guards the next six; locked before the log's
   std::set<std::string> tracked_batch_ids_;
+  ActivityMarker activity_marker_;  // covers the egress that follows the latest mark
+  bool has_unpublished_loss_ = false;
   std::string first_mark_;
   LedgerMarkSet own_marks_;
   std::map<std::string, Exchange> last_exchanges_;  // by witness

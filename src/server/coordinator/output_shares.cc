@@ -6,6 +6,7 @@
 #include "common/crypto.h"
 #include "common/threads.h"
 #include "mpc/shares.h"
+#include "server/coordinator/purged_outcomes.h"
 
 namespace tercet {
 namespace {
@@ -63,11 +64,16 @@ OutputShares::OutputShares(const CoordinatorContext& context, LedgerMarks& marks
       scrub_interval_(scrub_interval),
       party_(context.FindParty(context.organization)),
       store_(context, "outputs"),
+      error_classes_(context.state_directory / "error_classes", context.file_system),
       unchecked_batches_(context.log) {
   if (!party_) return;
   for (std::string& key : store_.ListKeys()) unchecked_keys_.insert(std::move(key));
   context.transport.RegisterHandler(kReleaseOutput.type, [this](const Request& request) {
     return ReleaseOutput(request.peer.organization, ConvertBody<OutputRequest>(DecodeBody(request.payload)));
+  });
+  context.transport.RegisterHandler(kReleaseErrorClass.type, [this](const Request& request) {
+    return ReleaseErrorClass(request.peer.organization,
+                             ConvertBody<OutputRequest>(DecodeBody(request.payload)));
   });
   context.transport.RegisterHandler(kRepairOutput.type, [this](const Request& request) {
     return ExtractRepairComponent(request.peer.organization,
@@ -206,7 +212,19 @@ void OutputShares::RemoveUncommittedOutputs(const LoggedBatch& batch) {
   }
 }
 
-LoggedBatch OutputShares::WaitForCommit(const OutputRequest& request) const {
+void OutputShares::RemovePurgedOutputs() {
+  store_.RemovePurgedValues([&](const std::string& key) {
+    try {
+      if (const std::optional<SharedOutput> output = ReadOutput(key, nullptr))
+        error_classes_.WriteValue(key, EncodeBody(ExtractErrorShares(*output)).payload.GetBytes());
+    } catch (const EnvironmentError& error) {
+      // A purge must be able to free a full disk.
+      spdlog::warn("event=error_class_not_stored key={} cause={:?}", key, error.what());
+    }
+  });
+}
+
+LoggedBatch OutputShares::WaitForCommit(const OutputRequest& request, bool allows_purged) const {
   const auto is_committed = [&](const LogState& state) {
     const auto batch = state.GetBatches().find(request.batch_id);
     return batch != state.GetBatches().end() && request.query < batch->second.outcomes.size() &&
@@ -216,7 +234,8 @@ LoggedBatch OutputShares::WaitForCommit(const OutputRequest& request) const {
     throw EnvironmentError(context_.organization + " has no commit certificate for the output");
   }
   LoggedBatch batch = context_.GetBatch(request.batch_id);
-  if (batch.is_purged) throw UserError(fmt::format("the answers of batch {} were purged", request.batch_id));
+  if (batch.is_purged && !allows_purged)
+    throw UserError(fmt::format("the answers of batch {} were purged", request.batch_id));
   return batch;
 }
 
@@ -225,6 +244,21 @@ Message OutputShares::ReleaseOutput(const std::string& requester, const OutputRe
   if (requester != batch.record->recipient) throw UserError(requester + " is not the batch's recipient");
   return MakeSharesMessage(context_, marks_, batch, request.query, EgressClass::kOutputShares,
                            LoadCommittedOutput(batch, request.query));
+}
+
+Message OutputShares::ReleaseErrorClass(const std::string& requester, const OutputRequest& request) {
+  const LoggedBatch batch = WaitForCommit(request, /*allows_purged=*/true);
+  if (requester != batch.record->recipient) throw UserError(requester + " is not the batch's recipient");
+  const std::string key = MakeCommittedKey(batch, request.query);
+  SharedOutput shares;
+  if (const std::optional<SharedOutput> output = ReadOutput(key, nullptr)) {
+    shares = ExtractErrorShares(*output);  // its removal is still due
+  } else if (std::optional<std::string> bytes = error_classes_.ReadRestorableValue(key)) {
+    shares = ConvertBody<SharedOutput>(DecodeBody(Payload(std::move(*bytes))));
+  } else {
+    throw UserError(context_.organization + " has lost its shares of the error class");
+  }
+  return MakeSharesMessage(context_, marks_, batch, request.query, EgressClass::kOutputShares, shares);
 }
 
 Message OutputShares::ExtractRepairComponent(const std::string& requester,

@@ -39,7 +39,8 @@ class OutputShares {
   // Verifies and repairs the shares of every committed output now, and returns their number. Throws
   // otherwise.
   size_t VerifyOutputs();
-  void RemovePurgedOutputs() { store_.RemovePurgedValues(); }
+  // Keeps the shares of their error classes.
+  void RemovePurgedOutputs();
 
  private:
   std::vector<StoredOutput> ListUnconfirmedOutputs(const LoggedBatch& batch);
@@ -49,8 +50,10 @@ class OutputShares {
   std::vector<std::string> TakeUncheckedKeys(const LoggedBatch& batch);
   void RemoveUncommittedOutputs(const LoggedBatch& batch);
 
-  // Throws EnvironmentError unless the output commits within kLogTimeout, and UserError if it is purged.
-  LoggedBatch WaitForCommit(const OutputRequest& request) const;
+  // Throws EnvironmentError unless the output commits within kLogTimeout, and UserError if it is purged,
+  // unless `allows_purged`.
+  LoggedBatch WaitForCommit(const OutputRequest& request, bool allows_purged = false) const;
+  Message ReleaseErrorClass(const std::string& requester, const OutputRequest& request);
   Message ReleaseOutput(const std::string& requester, const OutputRequest& request);
   Message ExtractRepairComponent(const std::string& requester, const OutputRequest& request) const;
 
@@ -59,6 +62,7 @@ class OutputShares {
   const std::chrono::milliseconds scrub_interval_;
   const std::optional<int> party_;
   PurgeableStore store_;
+  ChecksummedStore error_classes_;  // with the keys of store_
   std::mutex mutex_;
   std::condition_variable_any output_stored_;
   bool has_new_output_ = true;  // the first call of ConfirmOutputs does not wait

@@ -207,15 +207,27 @@ std::map<std::string, Organization> PolicyService::ListFormerMembers() const {
     if (!organization.coordinator_address.empty())
       member.former_addresses.insert(organization.coordinator_address);
   };
-  const auto add_members = [&](const PolicyDocument& document) {
-    for (const auto& [name, organization] : document.organizations) {
+  const auto add_members = [&](const std::map<std::string, Organization>& organizations) {
+    for (const auto& [name, organization] : organizations) {
       if (!running_.organizations.contains(name)) add_member(organization);
     }
   };
-  add_members(source_.file_policy);
+  add_members(source_.file_policy.organizations);
+  // This organization may have joined after one left.
+  std::set<std::string> voters(context_.federation.computing_parties.begin(),
+                               context_.federation.computing_parties.end());
+  voters.insert(context_.organization);
   context_.log.ReadState([&](const LogState& state) {
-    for (const PolicyAdoption& adoption : state.GetPolicyChanges().ListAdoptions(context_.organization))
-      add_members(adoption.vote.document);
+    for (const std::string& voter : voters) {
+      for (const PolicyAdoption& adoption : state.GetPolicyChanges().ListAdoptions(voter)) {
+        add_members(adoption.vote.document.organizations);
+        add_members(adoption.vote.leaving_organizations);
+      }
+    }
+    // One that left through replaced files is in no vote.
+    for (const auto& [version, snapshot] : state.GetSnapshots())
+      add_members({{snapshot.owner, {snapshot.owner}}});
+    for (const std::string& recipient : state.GetRecipients()) add_members({{recipient, {recipient}}});
   });
   for (const auto& [name, organization] : members)
     add_member(LoadMemberFile(source_.file->GetDirectory(), name));
@@ -403,16 +415,22 @@ void PolicyService::WithdrawVote() {
   }
 }
 
-void CheckPolicyIsCurrent(const CoordinatorContext& context) {
+void CheckNoPendingPolicy(const CoordinatorContext& context) {
   const std::string& policy_hash = context.federation.policy_hash;
-  const std::string& sequencer = context.federation.computing_parties[0];
   context.log.ReadState([&](const LogState& state) {
     if (state.GetPolicyChanges().IsReplaced(context.organization, policy_hash)) {
       throw EnvironmentError("the new policy is waiting for " +
                              FindRemainingWork(state, context.organization, policy_hash, std::time(nullptr))
                                  .value_or("the restart of this coordinator"));
     }
-    if (state.GetPolicyChanges().IsReplaced(sequencer, policy_hash))
+  });
+}
+
+void CheckPolicyIsCurrent(const CoordinatorContext& context) {
+  CheckNoPendingPolicy(context);
+  const std::string& sequencer = context.federation.computing_parties[0];
+  context.log.ReadState([&](const LogState& state) {
+    if (state.GetPolicyChanges().IsReplaced(sequencer, context.federation.policy_hash))
       throw EnvironmentError(
           fmt::format("the policy of this coordinator has been replaced at {}", sequencer));
   });

@@ -70,8 +70,9 @@ class PolicyService {
   mutable std::optional<std::chrono::steady_clock::time_point> hold_deadline_;  // set once a restart is due
 };
 
-// Throws EnvironmentError while this organization, or the sequencer's, is between the adoption of a change
-// and its restart.
+// Throws EnvironmentError while this organization is between the adoption of a change and its restart.
+void CheckNoPendingPolicy(const CoordinatorContext& context);
+// Likewise, also for the sequencer's organization.
 void CheckPolicyIsCurrent(const CoordinatorContext& context);
 // Throws EnvironmentError while a live worker runs another policy.
 void CheckWorkerPolicies(const CoordinatorContext& context);

@@ -13,7 +13,7 @@ void PurgeableStore::WriteBatchValue(const LoggedBatch& batch, const std::string
     RemoveValue(key);
 }
 
-void PurgeableStore::RemovePurgedValues() {
+void PurgeableStore::RemovePurgedValues(const std::function<void(const std::string&)>& before_removal) {
   if (log_.ReadState([&](const LogState& state) { return state.GetPurgedKeys().size(); }) == purged_count_)
     return;
   const std::set<std::string> purged_keys =
@@ -23,8 +23,10 @@ void PurgeableStore::RemovePurgedValues() {
     // A storage key has at most one hyphen.
     const size_t offset = key.find('-');
     if (purged_keys.contains(key.substr(0, offset)) ||
-        purged_keys.contains(key.substr(0, key.find('-', offset + 1))))
+        purged_keys.contains(key.substr(0, key.find('-', offset + 1)))) {
+      if (before_removal) before_removal(key);
       RemoveValue(key);
+    }
   }
   purged_count_ = purged_keys.size();
 }

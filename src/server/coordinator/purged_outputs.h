@@ -1,6 +1,7 @@
 // Deletes the answers and output shares of purged batches.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -18,8 +19,8 @@ class PurgeableStore : public ChecksummedStore {
   // As WriteValue, but leaves nothing if `batch` is purged before or during the call.
   void WriteBatchValue(const LoggedBatch& batch, const std::string& key, std::string_view value);
   // Also removes temporary files. Returns at once if no batch was purged since the last call. One thread
-  // calls it.
-  void RemovePurgedValues();
+  // calls it. `before_removal` gets each key.
+  void RemovePurgedValues(const std::function<void(const std::string&)>& before_removal = {});
 
  private:
   const QueryLog& log_;

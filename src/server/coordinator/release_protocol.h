@@ -32,7 +32,7 @@ struct OutputRequest {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputRequest, batch_id, query)
 
-// Neither call has a timeout, since its duration depends on the link. It fails with a silent connection.
+// No call has a timeout, since its duration depends on the link. It fails with a silent connection.
 
 // From the recipient to a computing party, for all of its shares. UserError means that they are lost for
 // good.
@@ -43,6 +43,15 @@ inline constexpr Method<OutputRequest, SharedOutput> kReleaseOutput{
      .response_class = EgressClass::kOutputShares,
      .has_public_errors = true,
      .has_bulk_response = true,
+     .allows_former_members = true}};
+
+// Likewise, for the ExtractErrorShares of a purged output.
+inline constexpr Method<OutputRequest, SharedOutput> kReleaseErrorClass{
+    {.name = "output.release_error_class",
+     .sender_roles = {Role::kCoordinator},
+     .request_class = EgressClass::kControl,
+     .response_class = EgressClass::kOutputShares,
+     .has_public_errors = true,
      .allows_former_members = true}};
 
 // Between computing parties, for the one component that both held. UserError means that the callee lacks it

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <atomic>
 #include <thread>
 
 #include "common/threads.h"
@@ -21,6 +22,7 @@
 #include "server/coordinator/policy_service.h"
 #include "server/coordinator/public_segments.h"
 #include "server/coordinator/release_history.h"
+#include "server/coordinator/rerun_expiry.h"
 #include "server/coordinator/size_publisher.h"
 #include "server/coordinator/snapshot_compaction.h"
 #include "server/coordinator/snapshot_import.h"
@@ -175,8 +177,8 @@ class Coordinator : public Node {
                    [this](int64_t age) { return StartDecision(context_, std::chrono::nanoseconds(age)); });
     ServeWhenReady(kGetCatalog,
                    [this](const CatalogRequest& request) { return LoadUserCatalog(context_, request); });
-    ServeWhenReady(kApprove,
-                   [this](const ApprovalRequest& request) { return ApproveQueries(context_, request); });
+    ServeUnderAdoptedPolicy(
+        kApprove, [this](const ApprovalRequest& request) { return ApproveQueries(context_, request); });
     ServeWhenReady(kDescribeSizeBounds, [this](const std::vector<QueryText>& queries) {
       return size_publisher_.DescribeBounds(queries);
     });
@@ -202,6 +204,8 @@ class Coordinator : public Node {
     ServeWhenReady(kPurge, [this](std::vector<std::string> batch_ids) {
       for (std::string& batch_id : batch_ids) batch_id = context_.ResolveBatchId(batch_id);
       std::this_thread::sleep_until(worker_discovery_end_);
+      log_.CatchUp(kLogTimeout);
+      for (const std::string& batch_id : batch_ids) answers_.PreparePurge(context_.GetBatch(batch_id));
       answers_.ExchangeFailures();
       log_.CommitRecord(PurgeRecord{std::move(batch_ids)}, kLogTimeout);
     });
@@ -220,19 +224,24 @@ class Coordinator : public Node {
       if (std::optional<Diagnosis> diagnosis = answers_.DiagnoseAnswers())
         diagnoses.push_back(std::move(*diagnosis));
       std::ranges::copy(monitor_->GetDiagnoses(), std::back_inserter(diagnoses));
+      if (const auto failure = postgres_failure_.load()) diagnoses.push_back({"PostgreSQL", false, *failure});
       return diagnoses;
     });
   }
 
   void ServePolicy() {
-    ServeWhenReady(kResolveRecipient,
-                   [this](const std::string& name) { return ResolveRecipient(federation_, name); });
+    ServeUnderAdoptedPolicy(kResolveRecipient,
+                            [this](const std::string& name) { return ResolveRecipient(federation_, name); });
     ServeWhenReady(kGetPolicyStatus, [this](NoBody) { return policy_service_.GetStatus(); });
     ServeWhenReady(kVoteForPolicy,
                    [this](const PolicyVote& vote) { return policy_service_.VoteForChange(vote); });
     ServeWhenReady(kWithdrawPolicyVote, [this](NoBody) { policy_service_.WithdrawVote(); });
     ServeWhenReady(kFindPolicySuccessor,
                    [this](const std::string& hash) { return policy_service_.FindSuccessor(hash); });
+    ServeWhenReady(kAwaitPolicySuccessor, [this](const std::string& hash) {
+      CheckNoPendingPolicy(context_);
+      return policy_service_.FindSuccessor(hash);
+    });
     ServeWhenReady(kFindOtherPolicy, [this](const std::string& hash) {
       return hash == federation_.policy_hash ? std::nullopt : std::optional(MakePolicyDocument(federation_));
     });
@@ -262,12 +271,13 @@ class Coordinator : public Node {
           return answers_.FetchAnswer({batch_id, query_name});
         }),
         .list_snapshots = require_readiness([this] { return ListSnapshots(context_); }),
-        .load_catalog = require_readiness([this](const SnapshotVersions& versions, const QueryText& query) {
-          return MakeCatalog(federation_,
-                             LoadUserCatalog(context_, {federation_.policy_hash, versions, {query}}));
+        .load_catalog = require_readiness([this](const BatchRequest& request) {
+          return MakeCatalog(federation_, LoadRequestCatalog(context_, request));
         }),
-        .match_approved_query = require_readiness(
-            [this](const BatchRequest& request) { return MatchApprovedQuery(context_, request); })};
+        .match_approved_query =
+            require_readiness([this](const BatchRequest& request, const BoundStatement& statement) {
+              return MatchApprovedQuery(context_, request, statement);
+            })};
   }
 
   BatchStatus SubmitBatch(const BatchRequest& request) {
@@ -285,6 +295,8 @@ class Coordinator : public Node {
                                MakeUserServices());
     } catch (const EnvironmentError& error) {
       spdlog::error("event=postgres_listener_failed cause={:?}", error.what());
+      postgres_failure_.store(std::make_shared<const std::string>(
+          fmt::format("postgres_listen_address: cannot listen on {}", address)));
     }
   }
 
@@ -293,6 +305,19 @@ class Coordinator : public Node {
     ServeMethod(transport_, method, [this, handler = std::move(handler)](const RequestBody& request) {
       CheckReadiness();
       return handler(request);
+    });
+  }
+
+  // A request that is invalid under the running policy waits for an adopted one, which may permit it.
+  template <typename RequestBody, typename ResponseBody, typename Function>
+  void ServeUnderAdoptedPolicy(const Method<RequestBody, ResponseBody>& method, Function handler) {
+    ServeWhenReady(method, [this, handler = std::move(handler)](const RequestBody& request) {
+      try {
+        return handler(request);
+      } catch (const UserError&) {
+        CheckNoPendingPolicy(context_);
+        throw;
+      }
     });
   }
 
@@ -332,6 +357,8 @@ class Coordinator : public Node {
       next_failure_exchange_time_ = std::chrono::steady_clock::now() + kFailureExchangeInterval;
       answers_.ExchangeFailures();
     });
+    loops_.StartLoop("the error classes of purged queries", true, kLoopInterval,
+                     [this] { answers_.RestorePurgedFailures(); });
     loops_.StartLoop("the removal of purged outputs", false, kLoopInterval, [this] {
       answers_.RemovePurgedAnswers();
       output_shares_.RemovePurgedOutputs();
@@ -353,6 +380,8 @@ class Coordinator : public Node {
                        if (SleepFor(interval, context_.stop_token)) compactor_.CompactSnapshots();
                      });
     if (!context_.FindParty(context_.organization)) return;
+    loops_.StartLoop("the expiry of reruns", false, kLoopInterval,
+                     [this] { rerun_expiry_.FailExpiredReruns(); });
     loops_.StartLoop("the confirmation of outputs", true, milliseconds(0),
                      [this] { output_shares_.ConfirmOutputs(); });
     loops_.StartLoop("the repair of output shares", true, kLoopInterval,
@@ -379,10 +408,12 @@ class Coordinator : public Node {
   PolicyService policy_service_;
   BatchExecutor executor_;
   BatchStatusService status_service_;
+  RerunExpiry rerun_expiry_{context_, executor_};
   bool has_updated_batches_ = false;
   std::chrono::steady_clock::time_point next_failure_exchange_time_;
   ServiceLoops loops_{log_, stop_source_.get_token()};
   std::optional<CoordinatorMonitor> monitor_;
+  std::atomic<std::shared_ptr<const std::string>> postgres_failure_;
   std::optional<postgres::Server> postgres_server_;
 };
 

@@ -38,11 +38,18 @@ class Worker : public Node {
     });
     ServeMethod(transport_, kPrecompilePlan,
                 [this](const CompileInput& input) { plan_cache_.CompilePlan(input); });
-    transport_.StartServing();
     const auto check_readiness = [this, address = config.coordinator_address] {
       if (!runtime_.IsConnected()) throw EnvironmentError("waiting for the coordinator at " + address);
     };
     metrics_server_ = StartMetricsServer(config, federation_, transport_, {check_readiness});
+    const std::string& metrics_address = config.metrics_listen_address;
+    ServeMethod(transport_, kGetListenerFailure,
+                [failure = metrics_server_ || metrics_address.empty()
+                               ? ""
+                               : "metrics_listen_address: cannot listen on " + metrics_address](NoBody) {
+                  return failure;
+                });
+    transport_.StartServing();
     policy_thread_ = std::jthread(
         [this, policy_source, coordinator = Endpoint{config.organization, config.coordinator_address}](
             const std::stop_token& stop_token) { FollowPolicy(coordinator, policy_source, stop_token); });

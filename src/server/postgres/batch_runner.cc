@@ -11,6 +11,7 @@
 #include "server/api/request_validation.h"
 #include "server/plans/explanation.h"
 #include "server/postgres/error.h"
+#include "server/sql/query_identity.h"
 #include "server/sql/sql_tokens.h"
 #include "server/sql/template_parser.h"
 
@@ -45,8 +46,7 @@ std::string_view GetErrorCode(const QueryStatus& query) {
   if (query.state != QueryState::kRefused) return sqlstate::kDataException;
   // The log keeps only the text of a refusal.
   const std::string refusal = query.error.value_or("");
-  if (refusal.starts_with("catalog error") && refusal.find(": Table with name") != std::string::npos)
-    return sqlstate::kUndefinedTable;
+  if (IsUnknownTableMessage(refusal)) return sqlstate::kUndefinedTable;
   const bool is_invalid = refusal.starts_with("catalog error") || refusal.starts_with("binder error");
   return is_invalid ? sqlstate::kInvalidStatement : sqlstate::kInsufficientPrivilege;
 }
@@ -69,14 +69,16 @@ auto BatchRunner::RetryCall(const Function& function) {
   }
 }
 
-BatchStatus BatchRunner::SubmitBatch(const BatchRequest& request) {
-  const auto submit_request = [&] { return services_.submit_batch(services_.match_approved_query(request)); };
+BatchStatus BatchRunner::SubmitBatch(const BatchRequest& request, const BoundStatement& statement) {
+  const auto submit_request = [&] {
+    return services_.submit_batch(services_.match_approved_query(request, statement));
+  };
   try {
     return RetryCall(submit_request);
   } catch (const InterruptedRetryError&) {
     client_.SendNotice("the log may still accept the batch; waiting to cancel it, unless you cancel again");
   }
-  RetryCall([&] { return services_.match_approved_query(request); });  // catches up with the log
+  RetryCall([&] { return services_.match_approved_query(request, statement); });  // catches up with the log
   try {
     RetryCall([&] { return services_.get_status(request.batch_id, /*is_long_poll=*/false); });
   } catch (const UserError&) {
@@ -87,37 +89,49 @@ BatchStatus BatchRunner::SubmitBatch(const BatchRequest& request) {
   return RetryCall([&] { return services_.cancel_batch(batch_id); });
 }
 
-PackedRows BatchRunner::RunQuery(const std::string& sql) {
+BatchRequest BatchRunner::MakeRequest(const std::string& sql) {
+  return {.batch_id = settings_.GetValue(kBatchIdSetting),
+          .queries = {{kQueryName, sql}},
+          .recipient = services_.organization,
+          .versions = ResolvePinnedVersions(),
+          .business_date = settings_.GetValue(kBusinessDateSetting)};
+}
+
+PackedRows BatchRunner::RunQuery(const BoundStatement& statement) {
   if (!IsRecipient()) {
     throw PostgresError(
         sqlstate::kInsufficientPrivilege,
         fmt::format("{} may not receive answers; use `tercet submit`", services_.organization));
   }
-  BatchRequest request{.batch_id = settings_.GetValue(kBatchIdSetting),
-                       .queries = {{kQueryName, sql}},
-                       .recipient = services_.organization,
-                       .versions = ResolvePinnedVersions(),
-                       .business_date = settings_.GetValue(kBusinessDateSetting)};
+  BatchRequest request = MakeRequest(statement.sql);
   if (request.batch_id.empty()) request.batch_id = "sql-" + EncodeHex(GenerateRandomBytes(kRandomIdBytes));
   // Before the submission, so that a client that loses its connection knows what to fetch.
   settings_.SetLastBatchId(request.batch_id);
   client_.SendNotice("batch ID: " + request.batch_id);
-  const BatchStatus status = SubmitBatch(request);
-  if (status.queries.at(0).state == QueryState::kRefused)
-    client_.SendNotice("submitted text: " + NormalizeSql(sql));
+  const BatchStatus status = SubmitBatch(request, statement);
+  if (status.queries.at(0).state == QueryState::kRefused) {
+    const BatchRequest matched =
+        RetryCall([&] { return services_.match_approved_query(request, statement); });
+    client_.SendNotice("submitted text: " +
+                       NormalizeSql(matched.arguments.empty() ? matched.queries.at(0).sql : statement.sql));
+  }
   for (const std::string& warning : status.warnings) client_.SendNotice(warning);
   return FetchOutcome(WaitForOutcome(status, 0, /*cancels_batch=*/true), 0);
 }
 
-std::string BatchRunner::GetSubmittedSql(const std::string& sql) {
+std::string BatchRunner::GetSubmittedSql(const BoundStatement& statement) {
   try {
     const BatchRequest request = services_.match_approved_query(
-        {.batch_id = settings_.GetValue(kBatchIdSetting), .queries = {{kQueryName, sql}}});
+        {.batch_id = settings_.GetValue(kBatchIdSetting), .queries = {{kQueryName, statement.sql}}},
+        statement);
     if (!request.arguments.empty()) return BindExampleArguments(request.queries, request.arguments).at(0).sql;
+    // An error's position must refer to the client's own layout.
+    if (CanonicalizeSql(request.queries.at(0).sql) != CanonicalizeSql(statement.sql))
+      return request.queries.at(0).sql;
   } catch (const std::runtime_error& error) {
     spdlog::debug("event=template_not_matched cause={:?}", error.what());  // the execution reports it
   }
-  return sql;
+  return statement.sql;
 }
 
 PackedRows BatchRunner::FetchAnswer(const std::string& batch_id, const std::string& query_name) {
@@ -129,9 +143,8 @@ PackedRows BatchRunner::FetchAnswer(const std::string& batch_id, const std::stri
 }
 
 std::string BatchRunner::ExplainQuery(const std::string& sql, bool is_json) {
-  const SnapshotVersions versions = ResolvePinnedVersions();
-  const QueryText query{kQueryName, sql};
-  return ExplainIsolatedQuery(RetryCall([&] { return services_.load_catalog(versions, query); }), query,
+  const BatchRequest request = MakeRequest(sql);
+  return ExplainIsolatedQuery(RetryCall([&] { return services_.load_catalog(request); }), request.queries[0],
                               IsRecipient() ? services_.organization : "", is_json);
 }
 
@@ -179,7 +192,27 @@ PackedRows BatchRunner::FetchOutcome(const BatchStatus& status, size_t query_ind
         GetErrorCode(query),
         fmt::format("{} {}: {}", query.name, FormatQueryState(query.state), query.error.value_or("")));
   }
-  return RetryCall([&] { return services_.fetch_answer(status.GetExactId(), query.name); });
+  PackedRows rows = RetryCall([&] { return services_.fetch_answer(status.GetExactId(), query.name); });
+  CheckNulCharacters(rows, status.batch_id);
+  return rows;
+}
+
+void BatchRunner::CheckNulCharacters(const PackedRows& rows, const std::string& batch_id) {
+  std::optional<size_t> column_index;
+  rows.VisitRows([&](const SqlRow& row) {
+    for (size_t index = 0; index < row.size() && !column_index; ++index) {
+      const auto* text = std::get_if<std::string>(&row[index]);
+      if (text != nullptr && text->find('\0') != std::string::npos) column_index = index;
+    }
+  });
+  if (!column_index) return;
+  const std::string message = fmt::format(
+      "a value of column {} has a NUL character, at which psql and some other clients truncate it; `tercet "
+      "fetch {}` returns it whole",
+      rows.column_names[*column_index], batch_id);
+  if (settings_.GetValue("application_name") == "psql")
+    throw PostgresError(sqlstate::kCharacterNotInRepertoire, message);
+  client_.SendNotice(message);
 }
 
 SnapshotVersions BatchRunner::ResolvePinnedVersions() {

@@ -16,12 +16,12 @@ class BatchRunner {
   BatchRunner(const UserServices& services, Settings& settings, ClientChannel& client)
       : services_(services), settings_(settings), client_(client) {}
 
-  // Submits `sql` under kBatchIdSetting or a random ID, and waits for its answer. A CancelRequest cancels the
-  // batch; a closed connection leaves it running.
-  PackedRows RunQuery(const std::string& sql);
-  // `sql`, or the approved template that it matches, whose arguments have their declared types. Does not
-  // throw.
-  std::string GetSubmittedSql(const std::string& sql);
+  // Submits `statement` under kBatchIdSetting or a random ID, and waits for its answer. A CancelRequest
+  // cancels the batch; a closed connection leaves it running.
+  PackedRows RunQuery(const BoundStatement& statement);
+  // The text of `statement`, or the approved one that it matches. A template's arguments have their declared
+  // types. Does not throw.
+  std::string GetSubmittedSql(const BoundStatement& statement);
   // Waits for the answer of an earlier batch. An empty `query_name` means its only query. A CancelRequest
   // ends only the wait.
   PackedRows FetchAnswer(const std::string& batch_id, const std::string& query_name);
@@ -31,12 +31,16 @@ class BatchRunner {
 
  private:
   // If the client cancels meanwhile, waits for the log, and cancels the batch if it has been accepted.
-  BatchStatus SubmitBatch(const BatchRequest& request);
+  BatchStatus SubmitBatch(const BatchRequest& request, const BoundStatement& statement);
+  // With the session's settings.
+  BatchRequest MakeRequest(const std::string& sql);
   template <typename Function>
   auto RetryCall(const Function& function);
   // Returns once query `query_index` has an outcome.
   BatchStatus WaitForOutcome(BatchStatus status, size_t query_index, bool cancels_batch);
   PackedRows FetchOutcome(const BatchStatus& status, size_t query_index);
+  // PostgreSQL's text has no NUL, so a client may end a value there. Throws for psql, and notifies others.
+  void CheckNulCharacters(const PackedRows& rows, const std::string& batch_id);
   SnapshotVersions ResolvePinnedVersions();
   bool IsRecipient() const;
 

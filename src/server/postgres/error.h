@@ -14,6 +14,7 @@ inline constexpr std::string_view kSuccess = "00000";
 inline constexpr std::string_view kProtocolViolation = "08P01";
 inline constexpr std::string_view kFeatureNotSupported = "0A000";
 inline constexpr std::string_view kDataException = "22000";
+inline constexpr std::string_view kCharacterNotInRepertoire = "22021";
 inline constexpr std::string_view kInvalidParameterValue = "22023";
 inline constexpr std::string_view kUndefinedStatement = "26000";
 inline constexpr std::string_view kInvalidAuthorization = "28000";
@@ -30,6 +31,11 @@ inline constexpr std::string_view kQueryCanceled = "57014";
 inline constexpr std::string_view kSystemError = "58000";
 inline constexpr std::string_view kInternalError = "XX000";
 }  // namespace sqlstate
+
+// Whether `message` is DuckDB's for a table that does not exist.
+inline bool IsUnknownTableMessage(std::string_view message) {
+  return message.starts_with("catalog error") && message.find(": Table with name") != std::string_view::npos;
+}
 
 // Ends the current statement. Any other UserError counts as sqlstate::kInvalidStatement.
 class PostgresError : public UserError {

@@ -7,6 +7,7 @@
 
 #include "common/sql_type.h"
 #include "server/answers/packed_rows.h"
+#include "server/api/bound_statement.h"
 #include "server/postgres/parameter_types.h"
 #include "server/postgres/types.h"
 
@@ -17,19 +18,25 @@ struct StatementResult {
   std::string command_tag = "SELECT";  // a SELECT's gets its row count appended
 };
 
-// `sql` is one statement without parameters. Methods throw UserError or EnvironmentError.
+// Methods throw UserError or EnvironmentError.
 class Executor {
  public:
   virtual ~Executor() = default;
 
   // The result's columns, if it has any; rows are ignored. Admits no query, and changes no setting.
-  virtual std::optional<RowSet> DescribeStatement(const std::string& sql) = 0;
+  virtual std::optional<RowSet> DescribeStatement(const BoundStatement& bound) = 0;
   // As in parameter_types.h. Here `sql` has its parameters.
   virtual std::vector<InferredType> InferParameterTypes(const std::string& /*sql*/,
                                                         const std::vector<TypeOid>& declared_types) {
     return std::vector<InferredType>(declared_types.size());
   }
-  virtual StatementResult ExecuteStatement(const std::string& sql) = 0;
+  // As in parameter_casts.h.
+  virtual std::vector<std::string> AddWideningCasts(const std::string& /*sql*/,
+                                                    const std::vector<TypeOid>& /*declared_types*/,
+                                                    const std::vector<std::string>& literals) {
+    return literals;
+  }
+  virtual StatementResult ExecuteStatement(const BoundStatement& bound) = 0;
 };
 
 }  // namespace tercet::postgres

@@ -12,7 +12,7 @@
 
 namespace tercet::postgres {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InferredType, type, is_overloaded)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InferredType, type, is_overloaded, is_date_operand)
 
 namespace {
 
@@ -111,7 +111,8 @@ InferredType InferTypeOfUse(PublicDatabase& database, const ParameterUse& use) {
   if (CastsParameterToDouble(plan)) return {ParseType("DOUBLE")};
   const std::optional<SqlType> type = FindParameterType(plan);
   if (type && type->kind != TypeKind::kOther) return {type};
-  return {SelectOverloadType(database, use), /*is_overloaded=*/true};
+  const std::optional<SqlType> overload_type = SelectOverloadType(database, use);
+  return {overload_type, /*is_overloaded=*/true, /*is_date_operand=*/overload_type == ParseType("DATE")};
 }
 
 // `token` is the use within `sql`. `placeholders` stand for all other uses.
@@ -130,34 +131,51 @@ InferredType InferTypeOfToken(PublicDatabase& database, const std::string& sql, 
   return inferred;
 }
 
+InferredType CombineUses(const InferredType& earlier, const InferredType& later) {
+  const auto [lower, higher] = std::ranges::minmax({later.type, earlier.type}, {}, GetTypeRank);
+  InferredType combined{higher, earlier.is_overloaded || (later.type && later.is_overloaded),
+                        earlier.is_date_operand || later.is_date_operand};
+  // As a `numeric`, an integer stays one for the use that needs it.
+  if (lower && lower->kind == TypeKind::kInteger && higher == ParseType("DOUBLE"))
+    combined.type = MakeDecimalType(38, 0);
+  return combined;
+}
+
+std::string FormatInferredPlaceholder(const InferredType& inferred, TypeOid declared_type) {
+  if (inferred.is_date_operand) return FormatPlaceholder(TypeOid::kDate);
+  return FormatPlaceholder(inferred.type ? GetResultType(*inferred.type).oid : declared_type);
+}
+
 json InferRequestedTypes(const json& request) {
   const Catalog catalog{ParsePolicyDocument(request.at("policy").get<PolicyDocument>())};
   PublicDatabase database(catalog);
   const auto sql = request.at("sql").get<std::string>();
   const auto declared_types = request.at("declared_types").get<std::vector<TypeOid>>();
   std::vector<InferredType> types(declared_types.size());
-  // An untyped NULL in place of another parameter can make a call ambiguous, as in year($1) + month($2).
-  for (const char* open_placeholder : {"NULL", "NULL::DATE", "NULL::INTEGER"}) {
+  std::vector<SqlToken> open_uses = TokenizeSql(sql);
+  std::erase_if(open_uses, [&](const SqlToken& token) {
+    return token.kind != SqlToken::Kind::kParameter ||
+           !IsStringType(declared_types.at(CountParameters(token.text) - 1));
+  });
+  // An untyped NULL in place of another parameter can make a call ambiguous, as in year($1) + month($2). A
+  // quantile takes no NULL at all.
+  for (const char* open_placeholder : {"NULL", "NULL::DATE", "NULL::INTEGER", "1"}) {
     std::vector<std::string> placeholders;
-    std::vector<bool> is_open;
-    for (size_t index = 0; index < types.size(); ++index) {
-      is_open.push_back(IsStringType(declared_types[index]) && !types[index].type);
-      placeholders.push_back(is_open.back()
-                                 ? open_placeholder
-                                 : FormatPlaceholder(types[index].type ? GetResultType(*types[index].type).oid
-                                                                       : declared_types[index]));
-    }
+    std::ranges::transform(types, declared_types, std::back_inserter(placeholders),
+                           FormatInferredPlaceholder);
+    for (const SqlToken& token : open_uses) placeholders[CountParameters(token.text) - 1] = open_placeholder;
     size_t use_count = 0;
-    for (const SqlToken& token : TokenizeSql(sql)) {
-      if (token.kind != SqlToken::Kind::kParameter) continue;
+    for (const SqlToken& token : std::exchange(open_uses, {})) {
       const size_t index = CountParameters(token.text) - 1;
-      if (!is_open.at(index) || ++use_count > kMaxInferredUseCount) continue;
-      const auto [type, is_overloaded] = InferTypeOfToken(database, sql, token, placeholders);
-      if (!type) continue;
-      types[index].is_overloaded |= is_overloaded;
-      if (GetTypeRank(type) <= GetTypeRank(types[index].type)) continue;
-      types[index].type = type;
-      placeholders[index] = FormatPlaceholder(GetResultType(*type).oid);
+      const InferredType inferred = ++use_count > kMaxInferredUseCount
+                                        ? InferredType()
+                                        : InferTypeOfToken(database, sql, token, placeholders);
+      if (!inferred.type) {
+        open_uses.push_back(token);
+        continue;
+      }
+      types[index] = CombineUses(types[index], inferred);
+      placeholders[index] = FormatInferredPlaceholder(types[index], declared_types[index]);
     }
   }
   return types;

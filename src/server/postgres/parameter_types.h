@@ -16,6 +16,8 @@ struct InferredType {
   std::optional<SqlType> type;
   // The parameter is an operand of an overloaded function, so a string literal need not get `type`.
   bool is_overloaded = false;
+  // One use does not bind with a TIMESTAMP, or means something else, so a value without a time is a DATE.
+  bool is_date_operand = false;
 };
 
 extern const IsolatedFunction kInferParameterTypes;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 #include <charconv>
+#include <cmath>
 #include <limits>
 #include <regex>
 
@@ -113,7 +114,8 @@ std::string ReadBinaryNumeric(FieldReader& reader) {
   const auto sign = reader.ReadInteger<uint16_t>();
   const int scale = reader.ReadInteger<uint16_t>();
   if (sign != kNumericPositive && sign != kNumericNegative) FailValue("a finite NUMERIC");
-  if (std::max({digit_count, std::abs(weight), scale}) > kMaxDecimalDigits)
+  constexpr int kMaxDoubleScale = 1074;
+  if (std::max({digit_count, std::abs(weight), scale}) > kMaxDoubleScale)
     FailValue("a NUMERIC of at most 38 digits");
   const BigInt base = GetPowerOfTen(kNumericDigitWidth);
   BigInt value;
@@ -125,7 +127,14 @@ std::string ReadBinaryNumeric(FieldReader& reader) {
   // As in PostgreSQL, digits beyond the scale are dropped.
   const int shift = (weight + 1 - digit_count) * static_cast<int>(kNumericDigitWidth) + scale;
   value = value * GetPowerOfTen(std::max(0, shift)) / GetPowerOfTen(std::max(0, -shift));
-  return FormatDecimal(value * (sign == kNumericNegative ? -1 : 1), -scale);
+  if (sign == kNumericNegative) value = -value;
+  // asyncpg sends a Python float with all of its decimal digits.
+  if (scale >= kMaxDecimalDigits || (scale > 0 && abs(value) >= GetPowerOfTen(kMaxDecimalDigits))) {
+    const mpq_class fraction = mpq_class(value) / GetPowerOfTen(scale);
+    if (const double real = fraction.get_d(); std::isnormal(real) && mpq_class(real) == fraction)
+      return FormatDouble(real);
+  }
+  return FormatDecimal(value, -scale);
 }
 
 template <typename Integer>
@@ -187,6 +196,12 @@ bool IsZonedDate(std::string_view value) {
 bool IsZonedTimestamp(std::string_view value) {
   static const std::regex kPattern(R"(\d{4}-\d\d-\d\d \d\d:\d\d:\d\d(\.\d{1,9})?[+-]\d\d(:\d\d){0,2})");
   return std::regex_match(value.begin(), value.end(), kPattern);
+}
+
+std::string ConvertMidnightToDate(const std::string& literal) {
+  static const std::regex kPattern(R"(TIMESTAMP '(\d{4}-\d\d-\d\d)( 00:00:00)?')");
+  std::smatch match;
+  return std::regex_match(literal, match, kPattern) ? ConvertTextValue(kDate, match.str(1)) : literal;
 }
 
 std::string FormatParameter(TypeOid type, bool is_binary, std::optional<std::string_view> value) {

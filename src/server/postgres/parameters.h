@@ -16,6 +16,8 @@ std::string FormatParameter(TypeOid type, bool is_binary, std::optional<std::str
 // Whether `value` is a date or a timestamp with a time zone's offset. JDBC sends both without a type.
 bool IsZonedDate(std::string_view value);
 bool IsZonedTimestamp(std::string_view value);
+// The DATE of a TIMESTAMP literal without a time of day; otherwise `literal`.
+std::string ConvertMidnightToDate(const std::string& literal);
 bool IsStringType(TypeOid type);
 // A literal of `type`, with which a statement is described before it has values.
 std::string FormatPlaceholder(TypeOid type);

@@ -87,7 +87,7 @@ void AppendValue(std::string& bytes, const SqlValue& value, const ResultColumn& 
 
 }  // namespace
 
-std::string EncodeRowDescription(const std::vector<ResultColumn>& columns) {
+std::string EncodeRowDescription(const std::vector<ResultColumn>& columns, bool states_scales) {
   std::string body;
   AppendBigEndian(body, static_cast<uint16_t>(columns.size()));
   for (const ResultColumn& column : columns) {
@@ -96,7 +96,7 @@ std::string EncodeRowDescription(const std::vector<ResultColumn>& columns) {
     AppendBigEndian<uint16_t>(body, 0);  // no source column
     AppendBigEndian(body, static_cast<uint32_t>(column.postgres_type.oid));
     AppendBigEndian(body, column.postgres_type.byte_count);
-    AppendBigEndian(body, GetTypeModifier(column.type));
+    AppendBigEndian(body, states_scales ? GetTypeModifier(column.type) : -1);
     AppendBigEndian<uint16_t>(body, column.is_binary ? 1 : 0);
   }
   return body;

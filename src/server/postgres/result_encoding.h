@@ -17,7 +17,7 @@ struct ResultColumn {
 };
 
 // The body of a RowDescription message.
-std::string EncodeRowDescription(const std::vector<ResultColumn>& columns);
+std::string EncodeRowDescription(const std::vector<ResultColumn>& columns, bool states_scales = true);
 // The body of a DataRow message. Throws PostgresError for a value outside the range of the binary format.
 std::string EncodeDataRow(const std::vector<ResultColumn>& columns, const SqlRow& row);
 

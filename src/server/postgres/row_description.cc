@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cctype>
 
+#include "server/sql/sql_tokens.h"
+
 namespace tercet::postgres {
 namespace {
 
@@ -31,6 +33,28 @@ bool CanSendType(const SqlType& type, const SqlType& described_type) {
 }
 
 }  // namespace
+
+bool HasColumnNameParameter(std::string_view sql) {
+  bool follows_pivot = false;
+  bool is_in_star_pattern = false;
+  size_t depth = 0;  // of the parentheses within a list of such values
+  SqlToken previous;
+  for (const SqlToken& token : TokenizeSql(sql)) {
+    const auto is_among = [&](std::initializer_list<std::string_view> words) {
+      return std::ranges::any_of(words, [&](std::string_view word) { return token.Matches(word); });
+    };
+    if (token.kind == SqlToken::Kind::kParameter && (depth > 0 || is_in_star_pattern)) return true;
+    if (token.Matches("(") &&
+        (depth > 0 || previous.Matches("columns") || (follows_pivot && previous.Matches("in"))))
+      ++depth;
+    if (token.Matches(")") && depth > 0) --depth;
+    follows_pivot |= is_among({"pivot", "pivot_wider"});
+    is_in_star_pattern = (is_in_star_pattern || previous.Matches("*")) &&
+                         is_among({"not", "like", "ilike", "glob", "similar", "to"});
+    previous = token;
+  }
+  return false;
+}
 
 bool MatchesDescription(const PackedRows& rows, const RowDescription& description, bool has_fixed_names) {
   if (rows.column_types.size() != description.column_types.size()) return false;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "server/answers/packed_rows.h"
@@ -14,6 +15,10 @@ struct RowDescription {
   std::vector<std::string> column_names;  // empty: NoData
   std::vector<SqlType> column_types;
 };
+
+// Whether a parameter of `sql` may choose what a column holds and so its name: as a value of PIVOT, or as a
+// pattern of COLUMNS or `*`.
+bool HasColumnNameParameter(std::string_view sql);
 
 // Whether the columns of `rows` are those of `description`, and their values can be sent in its types without
 // loss. The name of an expression contains its parameters' values, so it counts only if `has_fixed_names`.

@@ -146,7 +146,7 @@ void Session::HandleQuery(FieldReader reader) {
   for (const std::span<const SqlToken> statement : statements) {
     // A single statement keeps its exact text, which an approval may cover.
     Portal portal{.result =
-                      RunStatement(statements.size() == 1 ? sql : std::string(GetSourceText(statement)))};
+                      RunStatement({statements.size() == 1 ? sql : std::string(GetSourceText(statement))})};
     if (portal.result->rows)
       stream_.SendMessage('T', EncodeRowDescription(MakeColumns(*portal.result->rows, {})));
     SendResult(portal, 0);
@@ -173,10 +173,12 @@ void Session::HandleParse(FieldReader reader) {
 void Session::HandleBind(FieldReader reader) {
   const std::string name = reader.ReadString();
   PreparedStatement& statement = GetStatement(reader.ReadString());
-  Portal portal{.sql = BindParameters(statement.sql, ReadParameterLiterals(reader, statement)),
+  Portal portal{.bound = ReadParameterLiterals(reader, statement),
                 .binary_flags = ReadBinaryFlags(reader),
                 .statement_description = statement.description,
-                .description = *statement.description};
+                .description = *statement.description,
+                .has_name_parameter = HasColumnNameParameter(statement.sql),
+                .has_numeric_parameter = statement.HasNumericParameter()};
   reader.CheckEnd();
   AddEntry(portals_, name, std::move(portal), kMaxPortalCount, "portal", sqlstate::kDuplicatePortal);
   stream_.SendMessage('2');
@@ -186,7 +188,8 @@ void Session::HandleDescribe(FieldReader reader) {
   const auto [is_statement, name] = ReadTarget(reader);
   if (!is_statement) {
     Portal& portal = GetPortal(name);
-    *portal.statement_description = portal.description = SendDescription(portal.sql, portal.binary_flags);
+    *portal.statement_description = portal.description =
+        SendDescription(DescribeRows(portal.bound), portal.binary_flags, portal.has_numeric_parameter);
     portal.is_described = true;
     return;
   }
@@ -200,31 +203,54 @@ void Session::HandleDescribe(FieldReader reader) {
       type = GetResultType(InferTypes(statement).at(index).type.value_or(kVarcharType)).oid;
     AppendBigEndian(description, static_cast<uint32_t>(type));
   }
-  const std::vector<InferredType>& inferred_types = InferTypes(statement);
+  InferTypes(statement);
   stream_.SendMessage('t', description);
-  const auto describe_with = [&](const char* string_placeholder) {
+  *statement.description =
+      SendDescription(DescribeWithPlaceholders(statement), {}, statement.HasNumericParameter());
+}
+
+std::optional<RowSet> Session::DescribeWithPlaceholders(PreparedStatement& statement) {
+  const std::vector<InferredType>& inferred_types = InferTypes(statement);
+  const auto describe_with = [&](const char* string_placeholder, TypeOid numeric_type) {
     std::vector<std::string> placeholders;
-    placeholders.reserve(inferred_types.size());
     for (size_t index = 0; index < inferred_types.size(); ++index) {
-      placeholders.push_back(inferred_types[index].type == kVarcharType
-                                 ? string_placeholder
-                                 : FormatPlaceholder(statement.parameter_types[index]));
+      TypeOid type = statement.parameter_types[index];
+      if (type == TypeOid::kNumeric) type = numeric_type;
+      if (type == TypeOid::kTimestamp && inferred_types[index].is_date_operand) type = TypeOid::kDate;
+      placeholders.push_back(inferred_types[index].type == kVarcharType ? string_placeholder
+                                                                        : FormatPlaceholder(type));
     }
-    *statement.description = SendDescription(BindParameters(statement.sql, placeholders), {});
+    return DescribeRows(BindLiterals(statement, placeholders));
   };
-  // DuckDB folds `x || NULL` to an INTEGER. 'day' is valid as a pattern, a format and a date's unit.
+  const auto describe_as = [&](TypeOid numeric_type) {
+    // DuckDB folds `x || NULL` to an INTEGER. 'day' is valid as a pattern, a format and a date's unit.
+    try {
+      return describe_with("'day'", numeric_type);
+    } catch (const UserError&) {
+      return describe_with("NULL::VARCHAR", numeric_type);
+    }
+  };
+  // A `numeric` may hold an integer, which some functions require, and without which `//` gives a DOUBLE.
+  std::optional<RowSet> rows;
   try {
-    describe_with("'day'");
+    rows = describe_as(TypeOid::kNumeric);
   } catch (const UserError&) {
-    describe_with("NULL::VARCHAR");
+    if (!statement.HasNumericParameter()) throw;
+    return describe_as(TypeOid::kInt4);
   }
+  if (!rows || !statement.HasNumericParameter() || statement.sql.find("//") == std::string::npos) return rows;
+  const std::vector<SqlType> integer_types = describe_as(TypeOid::kInt4).value_or(*rows).column_types;
+  for (size_t index = 0; index < std::min(rows->column_types.size(), integer_types.size()); ++index) {
+    if (rows->column_types[index].kind == TypeKind::kDouble) rows->column_types[index] = integer_types[index];
+  }
+  return rows;
 }
 
 void Session::HandleExecute(FieldReader reader) {
   Portal& portal = GetPortal(reader.ReadString());
   const auto max_row_count = reader.ReadInteger<int32_t>();
   reader.CheckEnd();
-  if (SplitStatements(TokenizeSql(portal.sql)).empty()) return stream_.SendMessage('I');
+  if (SplitStatements(TokenizeSql(portal.bound.sql)).empty()) return stream_.SendMessage('I');
   if (!portal.result) portal.result = RunPortal(portal);
   SendResult(portal, std::max(0, max_row_count));
 }
@@ -247,7 +273,7 @@ const std::vector<InferredType>& Session::InferTypes(PreparedStatement& statemen
   return *statement.inferred_types;
 }
 
-std::vector<std::string> Session::ReadParameterLiterals(FieldReader& reader, PreparedStatement& statement) {
+BoundStatement Session::ReadParameterLiterals(FieldReader& reader, PreparedStatement& statement) {
   const size_t parameter_count = statement.parameter_types.size();
   const std::vector<bool> binary_flags = ExpandBinaryFlags(ReadBinaryFlags(reader), parameter_count);
   if (const auto count = reader.ReadInteger<uint16_t>(); count != parameter_count) {
@@ -255,63 +281,88 @@ std::vector<std::string> Session::ReadParameterLiterals(FieldReader& reader, Pre
                         fmt::format("Bind has {} parameters; the statement has {}", count, parameter_count));
   }
   std::vector<std::string> literals;
+  std::vector<std::string> untyped_literals;
   for (size_t index = 0; index < parameter_count; ++index) {
     const auto length = reader.ReadInteger<int32_t>();
     const auto value = length == -1 ? std::nullopt : std::optional(reader.ReadBytes(length));
     TypeOid type = statement.parameter_types[index];
-    // JDBC describes a statement only at its fifth execution, which must not change the literal.
+    bool has_untyped_form = false;
+    // JDBC describes a statement only at its fifth execution, which must not need another approval.
     if (value && !binary_flags[index] && statement.declared_types[index] == TypeOid::kUnspecified) {
       const bool is_timestamp = IsZonedTimestamp(*value);
+      has_untyped_form = !IsZonedDate(*value);
       if (is_timestamp || IsZonedDate(*value)) {
         const InferredType& inferred = InferTypes(statement).at(index);
         type = GetResultType(inferred.type.value_or(kVarcharType)).oid;
         // Where a string means the same, it stays one, as in the texts that owners have approved.
-        if (is_timestamp)
-          type = inferred.is_overloaded && type == TypeOid::kTimestamp ? TypeOid::kTimestamp : TypeOid::kText;
+        if (is_timestamp &&
+            !(inferred.is_overloaded && (type == TypeOid::kTimestamp || type == TypeOid::kDate)))
+          type = TypeOid::kText;
+        has_untyped_form &= type != TypeOid::kTimestamp;
       }
     }
     literals.push_back(FormatParameter(type, binary_flags[index], value));
+    if (statement.inferred_types && statement.inferred_types->at(index).is_date_operand)
+      literals.back() = ConvertMidnightToDate(literals.back());
+    untyped_literals.push_back(has_untyped_form ? FormatParameter(TypeOid::kText, /*is_binary=*/false, value)
+                                                : literals.back());
   }
-  return literals;
+  BoundStatement bound = BindLiterals(statement, literals);
+  if (untyped_literals != literals) {
+    const BoundStatement untyped = BindLiterals(statement, untyped_literals);
+    bound.untyped_texts = {untyped.sql, untyped.uncast_sql};
+  }
+  return bound;
 }
 
-std::optional<RowSet> Session::DescribeRows(const std::string& sql) {
-  const std::vector<SqlToken> tokens = TokenizeSql(sql);
+BoundStatement Session::BindLiterals(const PreparedStatement& statement,
+                                     const std::vector<std::string>& literals) {
+  BoundStatement bound{BindParameters(statement.sql, literals)};
+  const std::vector<std::string> cast_literals =
+      executor_.AddWideningCasts(statement.sql, statement.declared_types, literals);
+  if (cast_literals != literals)
+    bound.uncast_sql = std::exchange(bound.sql, BindParameters(statement.sql, cast_literals));
+  return bound;
+}
+
+std::optional<RowSet> Session::DescribeRows(const BoundStatement& bound) {
+  const std::vector<SqlToken> tokens = TokenizeSql(bound.sql);
   const auto statements = SplitStatements(tokens);
   if (statements.empty() || IsSessionStatement(statements[0])) return std::nullopt;
-  return executor_.DescribeStatement(sql);
+  return executor_.DescribeStatement(bound);
 }
 
 StatementResult Session::RunPortal(const Portal& portal) {
-  if (!portal.description) return RunStatement(portal.sql);
-  const bool is_answer = std::holds_alternative<AnswerStatement>(ParseStatement(portal.sql));
+  if (!portal.description) return RunStatement(portal.bound);
+  const bool is_answer = std::holds_alternative<AnswerStatement>(ParseStatement(portal.bound.sql));
   const std::string message =
       "the parameters' values changed the described result columns; cast each parameter, or prepare the "
       "statement again";
   // Before a batch runs, since a driver may repeat the statement.
-  if (const std::optional<RowSet> columns = portal.is_described ? std::nullopt : DescribeRows(portal.sql)) {
+  if (const std::optional<RowSet> columns = portal.is_described ? std::nullopt : DescribeRows(portal.bound)) {
     if (is_answer && portal.description->column_types.empty()) {
       throw PostgresError(sqlstate::kFeatureNotSupported,
                           "this client fixes the result columns before it binds parameters; write the "
                           "arguments of tercet.answer as literals");
     }
     if (!MatchesDescription(RowSet{columns->column_names, columns->column_types}, *portal.description,
-                            is_answer))
+                            is_answer || portal.has_name_parameter))
       throw StaleDescriptionError(message);
   }
-  StatementResult result = RunStatement(portal.sql);
+  StatementResult result = RunStatement(portal.bound);
   if (result.rows && !MatchesDescription(*result.rows, *portal.description, is_answer))
     throw PostgresError(sqlstate::kFeatureNotSupported, message);
   return result;
 }
 
-RowDescription Session::SendDescription(const std::string& sql, const std::vector<bool>& binary_flags) {
-  const std::optional<RowSet> rows = DescribeRows(sql);
+RowDescription Session::SendDescription(const std::optional<RowSet>& rows,
+                                        const std::vector<bool>& binary_flags, bool has_numeric_parameter) {
   if (!rows) {
     stream_.SendMessage('n');
     return {};
   }
-  stream_.SendMessage('T', EncodeRowDescription(MakeColumns(*rows, binary_flags)));
+  stream_.SendMessage(
+      'T', EncodeRowDescription(MakeColumns(*rows, binary_flags), /*states_scales=*/!has_numeric_parameter));
   return {rows->column_names, rows->column_types};
 }
 
@@ -333,11 +384,11 @@ void Session::SendResult(Portal& portal, size_t max_row_count) {
   stream_.SendMessage('C', body);
 }
 
-StatementResult Session::RunStatement(const std::string& sql) {
-  const std::vector<SqlToken> tokens = TokenizeSql(sql);
+StatementResult Session::RunStatement(const BoundStatement& bound) {
+  const std::vector<SqlToken> tokens = TokenizeSql(bound.sql);
   const std::span<const SqlToken> statement = SplitStatements(tokens).at(0);
   if (IsSessionStatement(statement)) return {.command_tag = RunSessionStatement(statement)};
-  return executor_.ExecuteStatement(sql);
+  return executor_.ExecuteStatement(bound);
 }
 
 std::string Session::RunSessionStatement(std::span<const SqlToken> tokens) {
@@ -352,7 +403,7 @@ std::string Session::RunSessionStatement(std::span<const SqlToken> tokens) {
       return keyword == "discard" ? "DISCARD" : "DEALLOCATE";
     }
     statements_.clear();
-    if (keyword == "discard") executor_.ExecuteStatement("RESET ALL");
+    if (keyword == "discard") executor_.ExecuteStatement({"RESET ALL"});
     return keyword == "discard" ? "DISCARD ALL" : "DEALLOCATE ALL";
   }
   if (std::ranges::any_of(tokens, [](const SqlToken& token) { return token.Matches("to"); }))

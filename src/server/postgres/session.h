@@ -1,6 +1,7 @@
 // The simple and the extended query protocol on an authenticated connection.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <optional>
@@ -37,13 +38,17 @@ class Session {
     // The last one that the client received for the statement or one of its portals.
     std::shared_ptr<std::optional<RowDescription>> description =
         std::make_shared<std::optional<RowDescription>>();
+
+    bool HasNumericParameter() const { return std::ranges::count(parameter_types, TypeOid::kNumeric) > 0; }
   };
   struct Portal {
-    std::string sql;
+    BoundStatement bound;
     std::vector<bool> binary_flags;  // of the columns: none for text, one for all, or one for each
     std::shared_ptr<std::optional<RowDescription>> statement_description;
     std::optional<RowDescription> description;  // by which the client decodes the rows
     bool is_described = false;                  // with its own parameter values
+    bool has_name_parameter = false;            // see HasColumnNameParameter
+    bool has_numeric_parameter = false;
     std::optional<StatementResult> result;
     size_t next_row_offset = 0;  // in PackedRows::bytes
   };
@@ -58,16 +63,21 @@ class Session {
   void SendReadyForQuery();
 
   const std::vector<InferredType>& InferTypes(PreparedStatement& statement);
-  std::vector<std::string> ReadParameterLiterals(FieldReader& reader, PreparedStatement& statement);
-  // std::nullopt if `sql` returns no rows.
-  std::optional<RowSet> DescribeRows(const std::string& sql);
+  BoundStatement ReadParameterLiterals(FieldReader& reader, PreparedStatement& statement);
+  BoundStatement BindLiterals(const PreparedStatement& statement, const std::vector<std::string>& literals);
+  // std::nullopt if `bound` returns no rows.
+  std::optional<RowSet> DescribeRows(const BoundStatement& bound);
   // Runs the statement of `portal`. Throws if the client would misread its rows.
   StatementResult RunPortal(const Portal& portal);
-  // Sends RowDescription or NoData.
-  RowDescription SendDescription(const std::string& sql, const std::vector<bool>& binary_flags);
+  // The columns of `statement` before it has values.
+  std::optional<RowSet> DescribeWithPlaceholders(PreparedStatement& statement);
+  // Sends RowDescription or NoData. With a `numeric` parameter it states no scale, which the next value can
+  // change.
+  RowDescription SendDescription(const std::optional<RowSet>& rows, const std::vector<bool>& binary_flags,
+                                 bool has_numeric_parameter);
   // `max_row_count` 0 sends all remaining rows.
   void SendResult(Portal& portal, size_t max_row_count);
-  StatementResult RunStatement(const std::string& sql);
+  StatementResult RunStatement(const BoundStatement& bound);
   // Runs a statement about transactions or prepared statements, and returns its command tag.
   std::string RunSessionStatement(std::span<const SqlToken> tokens);
   PreparedStatement& GetStatement(const std::string& name);

@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "server/postgres/error.h"
+#include "server/postgres/parameter_casts.h"
 #include "server/postgres/parameter_types.h"
 #include "server/postgres/system_catalog.h"
 
@@ -13,7 +14,8 @@ RowSet MakeEmptyPlan() { return {{"QUERY PLAN"}, {kVarcharType}}; }
 
 }  // namespace
 
-std::optional<RowSet> StatementExecutor::DescribeStatement(const std::string& sql) {
+std::optional<RowSet> StatementExecutor::DescribeStatement(const BoundStatement& bound) {
+  const std::string& sql = bound.sql;
   client_.TakeCancelRequest();  // one that arrived between statements has no effect
   const Statement statement = ParseStatement(sql);
   if (std::holds_alternative<SetStatement>(statement)) return std::nullopt;
@@ -25,7 +27,7 @@ std::optional<RowSet> StatementExecutor::DescribeStatement(const std::string& sq
   if (answer != nullptr && !answer->batch_id) return std::nullopt;  // a parameter without a value yet
   described_rows_ = answer != nullptr ? Execute(*answer).rows : RunLocalQuery(federation_, sql, user_name_);
   described_sql_ = sql;
-  if (!described_rows_) return DescribeFederationQuery(federation_, batch_runner_.GetSubmittedSql(sql));
+  if (!described_rows_) return DescribeFederationQuery(federation_, batch_runner_.GetSubmittedSql(bound));
   return RowSet{described_rows_->column_names, described_rows_->column_types};
 }
 
@@ -34,13 +36,27 @@ std::vector<InferredType> StatementExecutor::InferParameterTypes(const std::stri
   return postgres::InferParameterTypes(federation_, sql, declared_types);
 }
 
-StatementResult StatementExecutor::ExecuteStatement(const std::string& sql) {
-  if (std::exchange(described_sql_, "") != sql) {
+std::vector<std::string> StatementExecutor::AddWideningCasts(const std::string& sql,
+                                                             const std::vector<TypeOid>& declared_types,
+                                                             const std::vector<std::string>& literals) {
+  return postgres::AddWideningCasts(federation_, sql, declared_types, literals);
+}
+
+StatementResult StatementExecutor::ExecuteStatement(const BoundStatement& bound) {
+  if (std::exchange(described_sql_, "") != bound.sql) {
     described_rows_.reset();
     client_.TakeCancelRequest();
   }
   if (described_rows_) return {std::exchange(described_rows_, std::nullopt)};
-  return std::visit([this](const auto& statement) { return Execute(statement); }, ParseStatement(sql));
+  return std::visit(
+      [&]<typename Kind>(const Kind& statement) {
+        if constexpr (std::is_same_v<Kind, QueryStatement>) {
+          return ExecuteQuery(bound);
+        } else {
+          return Execute(statement);
+        }
+      },
+      ParseStatement(bound.sql));
 }
 
 StatementResult StatementExecutor::Execute(const SetStatement& statement) {
@@ -78,10 +94,10 @@ StatementResult StatementExecutor::Execute(const StatusStatement& statement) {
   return {batch_runner_.ListQueries(statement.batch_id)};
 }
 
-StatementResult StatementExecutor::Execute(const QueryStatement& statement) {
-  if (std::optional<PackedRows> rows = RunLocalQuery(federation_, statement.sql, user_name_))
+StatementResult StatementExecutor::ExecuteQuery(const BoundStatement& bound) {
+  if (std::optional<PackedRows> rows = RunLocalQuery(federation_, bound.sql, user_name_))
     return {std::move(rows)};
-  return {batch_runner_.RunQuery(statement.sql)};
+  return {batch_runner_.RunQuery(bound)};
 }
 
 }  // namespace tercet::postgres

@@ -21,10 +21,13 @@ class StatementExecutor : public Executor {
         client_(client),
         batch_runner_(services, settings, client) {}
 
-  std::optional<RowSet> DescribeStatement(const std::string& sql) override;
+  std::optional<RowSet> DescribeStatement(const BoundStatement& bound) override;
   std::vector<InferredType> InferParameterTypes(const std::string& sql,
                                                 const std::vector<TypeOid>& declared_types) override;
-  StatementResult ExecuteStatement(const std::string& sql) override;
+  std::vector<std::string> AddWideningCasts(const std::string& sql,
+                                            const std::vector<TypeOid>& declared_types,
+                                            const std::vector<std::string>& literals) override;
+  StatementResult ExecuteStatement(const BoundStatement& bound) override;
 
  private:
   StatementResult Execute(const SetStatement& statement);
@@ -32,7 +35,7 @@ class StatementExecutor : public Executor {
   StatementResult Execute(const ExplainStatement& statement);
   StatementResult Execute(const AnswerStatement& statement);
   StatementResult Execute(const StatusStatement& statement);
-  StatementResult Execute(const QueryStatement& statement);
+  StatementResult ExecuteQuery(const BoundStatement& bound);
 
   const Federation& federation_;
   const std::string user_name_;

@@ -306,6 +306,9 @@ RowSet DescribeFederationQuery(const Federation& federation, const std::string& 
                         kCompilationLimits);
   } catch (const IsolatedCallError& error) {
     throw UserError(DescribeFatalQuery(error));
+  } catch (const UserError& error) {
+    if (IsUnknownTableMessage(error.what())) throw PostgresError(sqlstate::kUndefinedTable, error.what());
+    throw;
   }
 }
 

@@ -98,6 +98,16 @@ std::string CanonicalizeSql(std::string_view sql) {
   return canonical;
 }
 
+std::string MakeCanonicalLayout(const std::string& sql) {
+  if (!ParseTemplate(sql)) return NormalizeSql(CanonicalizeSql(sql));
+  std::string declarations;
+  for (const SqlToken& token : TokenizeSql(sql)) {
+    if (token.separator.find("--") != std::string_view::npos)
+      declarations += fmt::format("{}\n", token.separator);
+  }
+  return declarations + CanonicalizeSql(sql);
+}
+
 std::string ComputeCanonicalId(const std::string& sql) {
   std::optional<QueryTemplate> query_template = ParseTemplate(sql);
   // No SQL text starts with NUL, so the ID is the hash of none.

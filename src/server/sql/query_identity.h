@@ -12,6 +12,9 @@ namespace tercet {
 // string. Equal for texts that differ only in white space, comments and final semicolons.
 std::string CanonicalizeSql(std::string_view sql);
 
+// A text of the query or template `sql` that has the same approval hash for all of its layouts.
+std::string MakeCanonicalLayout(const std::string& sql);
+
 // The ID of the query, under which owners decide on it. Throws UserError if `sql` is an invalid template.
 std::string ComputeCanonicalId(const std::string& sql);
 

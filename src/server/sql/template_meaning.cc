@@ -13,6 +13,7 @@ namespace {
 
 using nlohmann::json;
 
+constexpr int kMaxPrecision = 38;
 const json kConstant = "constant";
 
 // Within a family, a cast that DuckDB adds keeps the value.
@@ -51,6 +52,11 @@ bool IgnoresWidthAndScale(const std::string& name) {
   return kNames.contains(name);
 }
 
+bool CanOverflow(const std::string& name) {
+  static const std::set<std::string> kNames = {"+", "-", "*", "abs", "add", "subtract", "multiply"};
+  return kNames.contains(name);
+}
+
 // What the meaning of `expression` depends on among the types of its operands.
 json ListOperandTypes(const json& expression) {
   json types = json::array();
@@ -79,6 +85,45 @@ bool IsRoundedTwice(const json& expression) {
   return text.get<std::string>().size() > std::numeric_limits<double>::digits10 + 1;
 }
 
+// The number of bits beyond which an operation with the exact result `type` overflows. DuckDB gives a DECIMAL
+// result all the digits that it needs, unless it stops at 18 or 38.
+size_t GetOverflowBitCount(const json& type) {
+  constexpr int kMaxNarrowPrecision = 18;
+  if (type.at("id") != "DECIMAL")
+    return GetBitLength(GetTypeRange(ParseType(type.at("id").get<std::string>())).maximum);
+  return GetBitLength(GetPowerOfTen(
+      type.at("type_info").at("width") == kMaxNarrowPrecision ? kMaxNarrowPrecision : kMaxPrecision));
+}
+
+// The value of a constant below any casts; null for another expression.
+json FindConstantValue(const json& expression) {
+  return expression.at("expression_class") == "BOUND_CAST"
+             ? FindConstantValue(expression.at("child"))
+             : expression.value(json::json_pointer("/value/value"), json());
+}
+
+// The unlimited value of a sum, difference or product of integer constants; std::nullopt for another
+// expression.
+std::optional<BigInt> EvaluateInteger(const json& expression) {
+  if (GetTypeFamily(GetType(expression)) != "exact" || GetType(expression).at("id") == "DECIMAL")
+    return std::nullopt;
+  if (const json value = FindConstantValue(expression); !value.is_null()) {
+    BigInt number;
+    if (number.set_str(value.is_string() ? value.get<std::string>() : value.dump(), 10) != 0)
+      return std::nullopt;
+    return number;
+  }
+  if (expression.at("expression_class") == "BOUND_CAST") return EvaluateInteger(expression.at("child"));
+  const json name = expression.value("name", json());
+  if (name != "+" && name != "-" && name != "*") return std::nullopt;
+  const json& operands = expression.at("children");
+  const std::optional<BigInt> left = operands.size() == 1 ? BigInt(0) : EvaluateInteger(operands.front());
+  const std::optional<BigInt> right = EvaluateInteger(operands.back());
+  if (!left || !right) return std::nullopt;
+  if (name == "*") return BigInt(*left * *right);
+  return name == "+" ? BigInt(*left + *right) : BigInt(*left - *right);
+}
+
 // A bound plan without the types of its constants and the casts that change no value.
 class PlanOutline {
  public:
@@ -86,7 +131,7 @@ class PlanOutline {
 
   // Whether this plan has the answer of `other` wherever that has one.
   bool CanReplace(const PlanOutline& other) const {
-    return outline_ == other.outline_ &&
+    return outline_ == other.outline_ && (!has_constant_overflow_ || other.has_constant_overflow_) &&
            std::ranges::equal(
                result_types_, other.result_types_,
                [](const std::string& name, const std::string& other_name) {
@@ -95,31 +140,50 @@ class PlanOutline {
                });
   }
 
+  bool HasSameOutline(const PlanOutline& other) const { return outline_ == other.outline_; }
+
+  PlanChange ClassifyChange(const PlanOutline& changed) const {
+    if (!HasSameOutline(changed) ||
+        !std::ranges::equal(overflow_bit_counts_, changed.overflow_bit_counts_, std::less_equal()))
+      return PlanChange::kOther;
+    return overflow_bit_counts_ == changed.overflow_bit_counts_ ? PlanChange::kNone : PlanChange::kWidening;
+  }
+
  private:
   json MakeCastOutline(const json& cast) {
     const json& child = cast.at("child");
     json outline = MakeOutline(child);
     const std::string family = GetTypeFamily(cast.at("return_type"));
+    // A common type that would exceed 38 digits has fewer decimal ones.
+    if (const json& type = cast.at("return_type"); type.at("id") == "DECIMAL" &&
+                                                   type.at("type_info").at("width") == kMaxPrecision &&
+                                                   GetScale(type) < GetScale(GetType(child)))
+      return {family, outline, GetScale(type)};
     if (family == GetTypeFamily(GetType(child))) return outline;
     // The text of a DECIMAL depends on its scale, and that of a TIMESTAMP has a time.
     if (family == "VARCHAR" || (family == "DOUBLE" && IsRoundedTwice(child))) {
       const json& type = GetType(child);
       return {family, outline, GetTypeFamily(type) == "exact" ? json(GetScale(type)) : type.at("id")};
     }
-    if (outline != kConstant) return {family, outline};
     // A string that is compared with a number is rounded to that number's scale.
-    const json text = child.value(json::json_pointer("/value/value"), json());
+    if (outline != kConstant) return {family, outline, GetScale(cast.at("return_type"))};
+    const json text = FindConstantValue(child);
     const bool is_rounded =
         family == "exact" && text.is_string() && CountFractionDigits(text) > GetScale(cast.at("return_type"));
-    return is_rounded ? json{family, text} : outline;
+    return is_rounded ? json{family, text, GetTypeFamily(GetType(child))} : outline;
   }
 
   json MakeFunctionOutline(const json& call) {
     const json arguments = MakeOutline(call.at("children"));
     const std::string family = GetTypeFamily(GetType(call));
-    // An overflow among constants is refused before the acceptance.
+    if (const std::optional<BigInt> value = EvaluateInteger(call);
+        value &&
+        !GetTypeRange(ParseType(GetType(call).at("id").get<std::string>())).Contains({*value, *value}))
+      has_constant_overflow_ = true;
     if (family == "exact" && arguments != json(arguments.size(), kConstant))
       result_types_.push_back(GetType(call).at("id"));
+    if (family == "exact" && CanOverflow(call.at("name")))
+      overflow_bit_counts_.push_back(GetOverflowBitCount(GetType(call)));
     return {call.at("name"), family, ListOperandTypes(call), arguments};
   }
 
@@ -144,7 +208,9 @@ class PlanOutline {
     return outline;
   }
 
-  std::vector<std::string> result_types_;  // of the functions with an exact result, which can overflow
+  std::vector<std::string> result_types_;    // of the functions with an exact result, which can overflow
+  std::vector<size_t> overflow_bit_counts_;  // of the arithmetic, also that among constants
+  bool has_constant_overflow_ = false;
   json outline_;
 };
 
@@ -154,8 +220,20 @@ json CompareBoundPlans(const json& request) {
     return json::parse(database.SerializePlan(request.at(key)), nullptr, /*allow_exceptions=*/false);
   };
   const json statement = bind_text("statement");
+  if (request.contains("other_statement"))
+    return statement.contains("plans") &&
+           PlanOutline(bind_text("other_statement")).HasSameOutline(PlanOutline(statement));
   return !statement.contains("plans") ||
          PlanOutline(bind_text("bound_template")).CanReplace(PlanOutline(statement));
+}
+
+bool CallComparison(const Federation& federation, json request) {
+  request["policy"] = MakePolicyDocument(federation);
+  try {
+    return CallIsolatedCached(kCompareBoundPlans, request, kCompilationLimits);
+  } catch (const UserError&) {
+    return false;  // the compilation of the statement reports it
+  }
 }
 
 }  // namespace
@@ -164,15 +242,16 @@ const IsolatedFunction kCompareBoundPlans{"compare_bound_plans", CompareBoundPla
 
 bool HasMeaningOfTemplate(const Federation& federation, const std::string& statement,
                           const std::string& bound_template) {
-  try {
-    return CallIsolatedCached(kCompareBoundPlans,
-                              {{"policy", MakePolicyDocument(federation)},
-                               {"statement", statement},
-                               {"bound_template", bound_template}},
-                              kCompilationLimits);
-  } catch (const UserError&) {
-    return false;  // the compilation of `statement` reports it
-  }
+  return CallComparison(federation, {{"statement", statement}, {"bound_template", bound_template}});
+}
+
+bool HasSameMeaning(const Federation& federation, const std::string& statement,
+                    const std::string& other_statement) {
+  return CallComparison(federation, {{"statement", statement}, {"other_statement", other_statement}});
+}
+
+PlanChange ClassifyPlanChange(const json& plan, const json& changed_plan) {
+  return PlanOutline(plan).ClassifyChange(PlanOutline(changed_plan));
 }
 
 }  // namespace tercet

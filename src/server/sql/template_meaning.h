@@ -15,5 +15,16 @@ extern const IsolatedFunction kCompareBoundPlans;
 // if `statement` does not bind and so has no meaning of its own. Binds both in a child process.
 bool HasMeaningOfTemplate(const Federation& federation, const std::string& statement,
                           const std::string& bound_template);
+// Likewise, but both must bind, and either may overflow where the other does not.
+bool HasSameMeaning(const Federation& federation, const std::string& statement,
+                    const std::string& other_statement);
+
+enum class PlanChange {
+  kNone,
+  kWidening,  // the meaning is the same, some operation overflows later, and none sooner
+  kOther,
+};
+// Compares two results of PublicDatabase::SerializePlan.
+PlanChange ClassifyPlanChange(const nlohmann::json& plan, const nlohmann::json& changed_plan);
 
 }  // namespace tercet

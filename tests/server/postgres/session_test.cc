@@ -28,13 +28,13 @@ struct MemoryStream : ByteStream {
 
 // Every statement that parses returns three rows.
 struct CountingExecutor : Executor {
-  std::optional<RowSet> DescribeStatement(const std::string& sql) override {
-    ParseStatement(sql);
+  std::optional<RowSet> DescribeStatement(const BoundStatement& bound) override {
+    ParseStatement(bound.sql);
     return RowSet{{"amount"}, {MakeDecimalType(9, 2)}, {{BigInt(-150)}, {SqlValue()}, {BigInt(0)}}};
   }
-  StatementResult ExecuteStatement(const std::string& sql) override {
+  StatementResult ExecuteStatement(const BoundStatement& bound) override {
     ++execution_count;
-    return {DescribeStatement(sql)};
+    return {DescribeStatement(bound)};
   }
 
   size_t execution_count = 0;

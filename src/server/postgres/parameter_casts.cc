@@ -1,0 +1,118 @@
+#include "server/postgres/parameter_casts.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <span>
+
+#include "plan/public_database.h"
+#include "server/plans/query_screen.h"
+#include "server/postgres/parameters.h"
+#include "server/sql/template_meaning.h"
+
+namespace tercet::postgres {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kMaxBindingCount = 512;
+
+// The types that can stand for the declared one of `literal`, the widest first.
+std::vector<std::string> ListCastTypes(TypeOid declared_type, const std::string& literal) {
+  constexpr size_t kMinWidePrecision = 19;  // DuckDB limits arithmetic on narrower DECIMALs to 18 digits
+  if (literal == "NULL") return {};
+  if (declared_type == TypeOid::kInt2) return {"SMALLINT"};
+  if (declared_type == TypeOid::kInt4) return {"INTEGER"};
+  if (declared_type == TypeOid::kInt8) return {"BIGINT"};
+  if (declared_type != TypeOid::kNumeric) return {};
+  const size_t point_offset = literal.find('.');
+  if (point_offset == std::string::npos) return {"HUGEINT", "BIGINT"};
+  if (literal.find_last_not_of(')') - literal.find_first_not_of("(-") >= kMinWidePrecision) return {};
+  return {fmt::format("DECIMAL({},{})", kMinWidePrecision, literal.find_last_not_of(')') - point_offset)};
+}
+
+struct ParameterCast {
+  size_t index = 0;
+  std::string type;
+};
+
+class CastSearch {
+ public:
+  CastSearch(PublicDatabase& database, std::string sql, std::vector<std::string> literals)
+      : database_(database),
+        sql_(std::move(sql)),
+        literals_(std::move(literals)),
+        plan_(BindWith(literals_)) {}
+
+  // Bisects `casts`, so that the parameters of a long IN list take one binding together.
+  void TryCasts(std::span<const ParameterCast> casts) {
+    if (casts.empty() || !plan_.contains("plans") || ++binding_count_ > kMaxBindingCount) return;
+    std::vector<std::string> literals = literals_;
+    for (const auto& [index, type] : casts) literals[index] += "::" + type;
+    json plan = BindWith(literals);
+    const PlanChange change = ClassifyPlanChange(plan_, plan);
+    if (change == PlanChange::kNone) return;
+    if (casts.size() > 1) {
+      TryCasts(casts.first(casts.size() / 2));
+      TryCasts(casts.subspan(casts.size() / 2));
+    }
+    // Some casts bind only together, as in an output and its GROUP BY expression.
+    if (change != PlanChange::kWidening || ClassifyPlanChange(plan_, plan) != PlanChange::kWidening) return;
+    literals_ = std::move(literals);
+    plan_ = std::move(plan);
+  }
+
+  const std::vector<std::string>& GetLiterals() const { return literals_; }
+
+ private:
+  json BindWith(const std::vector<std::string>& literals) {
+    return json::parse(database_.SerializePlan(BindParameters(sql_, literals)), nullptr,
+                       /*allow_exceptions=*/false);
+  }
+
+  PublicDatabase& database_;
+  const std::string sql_;
+  std::vector<std::string> literals_;
+  json plan_;  // with literals_
+  size_t binding_count_ = 0;
+};
+
+json AddRequestedCasts(const json& request) {
+  PublicDatabase database(Catalog{ParsePolicyDocument(request.at("policy").get<PolicyDocument>())});
+  const auto literals = request.at("literals").get<std::vector<std::string>>();
+  const auto cast_types = request.at("cast_types").get<std::vector<std::vector<std::string>>>();
+  CastSearch search(database, request.at("sql"), literals);
+  for (size_t rank = 0;; ++rank) {
+    std::vector<ParameterCast> casts;
+    for (size_t index = 0; index < literals.size(); ++index) {
+      if (rank < cast_types[index].size() && search.GetLiterals()[index] == literals[index])
+        casts.push_back({index, cast_types[index][rank]});
+    }
+    if (casts.empty()) return search.GetLiterals();
+    search.TryCasts(casts);
+  }
+}
+
+}  // namespace
+
+const IsolatedFunction kAddWideningCasts{"add_widening_casts", AddRequestedCasts};
+
+std::vector<std::string> AddWideningCasts(const Federation& federation, const std::string& sql,
+                                          const std::vector<TypeOid>& declared_types,
+                                          const std::vector<std::string>& literals) {
+  std::vector<std::vector<std::string>> cast_types;
+  std::ranges::transform(declared_types, literals, std::back_inserter(cast_types), ListCastTypes);
+  if (std::ranges::all_of(cast_types, std::ranges::empty)) return literals;
+  try {
+    return CallIsolated(kAddWideningCasts,
+                        {{"policy", MakePolicyDocument(federation)},
+                         {"sql", sql},
+                         {"cast_types", cast_types},
+                         {"literals", literals}},
+                        kCompilationLimits);
+  } catch (const UserError&) {
+    return literals;  // the compilation of the statement reports it
+  }
+}
+
+}  // namespace tercet::postgres

@@ -1,0 +1,103 @@
+"""A rerun after an outage keeps its approvals where that is safe, and blocks no policy for good."""
+
+import recovery
+from rerun_receipts import FETCH_ARGUMENTS, ORGANIZATIONS, commit_without_recipient, submit_overflowing_batch
+from support import (
+    ALLOW_ROWS,
+    CommandResult,
+    Federation,
+    check_condition,
+    check_rows,
+    check_success,
+    is_refusal,
+    wait_until,
+)
+
+
+def read_policy(federation: Federation, organization: str) -> str:
+    result = federation.run_command("policy", "show", organization=organization)
+    return check_success(result, "`policy show`").stdout.splitlines()[0]
+
+
+def wait_for_other_policy(federation: Federation, earlier_policy: str, *organizations: str) -> None:
+    has_changed = wait_until(
+        lambda: all(read_policy(federation, name) != earlier_policy for name in organizations), 300
+    )
+    check_condition(has_changed, "the new policy", earlier_policy)
+
+
+def fetch_after_long_outage(federation: Federation, table_setting: str) -> CommandResult:
+    """Adds `table_setting` to t while the recipient is down for longer than the policy waits."""
+    submit_overflowing_batch(federation)
+    earlier_policy = read_policy(federation, "a")
+    text = (
+        (federation.directory / "federation.toml")
+        .read_text()
+        .replace("[tables.u]", table_setting + "[tables.u]")
+    )
+    recovery.accept_policy(federation, federation.write_file("changed.toml", text), *ORGANIZATIONS)
+    commit_without_recipient(federation)
+    wait_for_other_policy(federation, earlier_policy, *recovery.ORGANIZATIONS)
+    federation.control_nodes("restart", "e")
+    return federation.run_command(*FETCH_ARGUMENTS, organization="e")
+
+
+def case_rerun_after_row_level_release(federation: Federation) -> None:
+    """`allow_row_level_release` ends the approval, but does not affect the accepted query."""
+    check_rows(fetch_after_long_outage(federation, ALLOW_ROWS), [["40001"]])
+
+
+def case_rerun_after_wider_visibility(federation: Federation) -> None:
+    """The control: a rerun that could reveal the keys needs an approval under the new policy."""
+    result = fetch_after_long_outage(federation, 'visible_to = { id = ["e"] }\n')
+    check_condition(
+        is_refusal(result, "has not approved the query under the new policy"), "a refusal", result
+    )
+
+
+def case_rerun_without_departed_owner(federation: Federation) -> None:
+    """A rerun fails, and the new policy runs, if an owner that leaves has stopped after the batch."""
+    submit_overflowing_batch(federation)
+    earlier_policy = read_policy(federation, "a")
+    text = (federation.directory / "federation.toml").read_text()
+    text = text.replace("[organizations.d]\n", "").replace(', "d"]', "]")
+    recovery.accept_policy(federation, federation.write_file("changed.toml", text), *"abce")
+    commit_without_recipient(federation)
+    federation.control_nodes("kill", "d")
+    federation.control_nodes("restart", "e")
+    result = federation.run_command(*FETCH_ARGUMENTS, organization="e", timeout_seconds=300)
+    check_condition(is_refusal(result, "cannot run again"), "a failure with its cause", result)
+    wait_for_other_policy(federation, earlier_policy, "a")
+
+
+def case_receipt_after_readmission(federation: Federation) -> None:
+    """A recipient that stored its answer as a former member pins no input once it is readmitted."""
+    query_file = submit_overflowing_batch(federation)
+    check_success(federation.run_command("cancel", "night"), "`cancel`")
+    federation.load_table("b", "t", "SELECT range AS id, 1 AS amount FROM range(40000)")
+    check_success(federation.run_command("policy", "show", "-o", "first"), "`policy show`")
+    first_policy = read_policy(federation, "a")
+    federation.control_nodes("kill", "e")
+    federation.control_nodes("restart", "d/worker1")
+    check_success(federation.run_command("submit", query_file, "--batch-id", "last"), "`submit`")
+    check_success(federation.run_command("status", "last", "--wait"), "`status --wait`")
+    text = (federation.directory / "federation.toml").read_text()
+    text = text.replace("[organizations.e]\n", "").replace('["e"]', '["a"]')
+    recovery.accept_policy(federation, federation.write_file("changed.toml", text), *recovery.ORGANIZATIONS)
+    wait_for_other_policy(federation, first_policy, *recovery.ORGANIZATIONS)
+    second_policy = read_policy(federation, "a")
+    federation.control_nodes("restart", "e")
+    check_rows(
+        federation.run_command("fetch", "last", "--wait", "--format", "csv", organization="e"), [["40001"]]
+    )
+    recovery.accept_policy(federation, "first/federation.toml", *recovery.ORGANIZATIONS)
+    wait_for_other_policy(federation, second_policy, *recovery.ORGANIZATIONS)
+    federation.load_table("c", "t", "SELECT -2 AS id, 1 AS amount")
+
+    def has_pruned() -> bool:
+        return (
+            "dropped snapshot"
+            in federation.run_command("snapshot", "prune", "--keep-last", 1, organization="c").stdout
+        )
+
+    check_condition(wait_until(has_pruned, 60), "a dropped snapshot", "a pinned one")
