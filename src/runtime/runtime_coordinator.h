@@ -65,6 +65,9 @@ struct BatchProgress {
   std::vector<std::string> waiting_for;  // one phrase for each node or organization that delays the batch
   std::vector<StageProgress> stages;
   size_t local_run_count = 0;  // active in this organization
+  // Indexes in the plan of the queries that depend on a segment which no live worker of this organization
+  // has.
+  std::set<size_t> queries_without_segments;
 };
 
 struct RuntimeCoordinatorOptions {

@@ -204,6 +204,25 @@ std::optional<uint64_t> BatchDispatcher::FindRound(TaskIndex task) const {
   return run->round;
 }
 
+std::set<size_t> BatchDispatcher::ListQueriesWithoutSegments() const {
+  const LocalScheduler* scheduler = FindLocalScheduler();
+  if (scheduler == nullptr || scheduler->GetObstacle().empty()) return {};
+  std::set<size_t> blocked_stages;
+  for (TaskIndex task = 0; task < graph_->GetTaskCount(); ++task) {
+    bool is_blocked = false;
+    for (const auto& [layout, output] : partition_outputs_[task])
+      is_blocked |= scheduler->LacksSegment(output.task);
+    for (const auto& [stage, reads_all_partitions] : graph_->GetStage(task).dependencies)
+      is_blocked |= blocked_stages.contains(stage);
+    if (is_blocked && is_outstanding_[task]) blocked_stages.insert(graph_->GetStageIndex(task));
+  }
+  std::set<size_t> queries;
+  for (const auto& [query, output] : graph_->GetOutputs()) {
+    if (blocked_stages.contains(graph_->GetStageIndex(output.task))) queries.insert(query);
+  }
+  return queries;
+}
+
 std::map<uint64_t, TaskIndex> BatchDispatcher::ListProposals() const {
   std::map<uint64_t, TaskIndex> proposals;
   if (schedule_ == nullptr || party_ == kNoParty) return proposals;

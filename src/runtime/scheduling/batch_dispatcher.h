@@ -43,6 +43,8 @@ class BatchDispatcher {
   std::optional<CheckpointSource> FindCompletedCheckpoint(TaskIndex task) const;
   // The round of the task's run, if this computing party has started it.
   std::optional<uint64_t> FindRound(TaskIndex task) const;
+  // BatchProgress::queries_without_segments, as of the last pass.
+  std::set<size_t> ListQueriesWithoutSegments() const;
   // Why this owner keeps failing to supply a task, or empty. It stays in the organization.
   const std::string& GetSupplyFailure() const { return supply_failure_; }
   // Null if the organization has no local stage.

@@ -76,6 +76,7 @@ std::optional<BatchProgress> BatchSet::GetProgress(const std::string& batch_id,
     progress.waiting_for.push_back(scheduler->GetFailureDescription());
   if (batch->dispatcher && !batch->dispatcher->GetSupplyFailure().empty())
     progress.waiting_for.push_back(batch->dispatcher->GetSupplyFailure());
+  if (batch->dispatcher) progress.queries_without_segments = batch->dispatcher->ListQueriesWithoutSegments();
   return progress;
 }
 

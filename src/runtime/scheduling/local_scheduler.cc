@@ -173,7 +173,10 @@ void LocalScheduler::AssignRuns(const std::set<TaskIndex>& required_tasks, LiveW
                                [&](TaskIndex input) { return tasks_[input].IsDone(); });
   };
   for (TaskIndex index = 0; index < tasks_.size(); ++index) {
-    const Task& task = tasks_[index];
+    Task& task = tasks_[index];
+    task.lacks_segment = task.is_needed && std::ranges::any_of(task.input_tasks, [&](TaskIndex input) {
+                           return LacksSegment(input);
+                         });
     if ((task.runs.empty() || IsSlow(index, now)) && is_ready(index)) StartRun(index, workers, now);
     if (const std::string failures = task.failure_history.DescribeFailures();
         is_needed[index] && !failures.empty())
@@ -273,6 +276,7 @@ void LocalScheduler::StartRun(TaskIndex index, LiveWorkers& workers, RuntimeCloc
     }
     if (holders.empty()) {
       obstacle_ = "a worker that holds a snapshot segment";
+      tasks_[index].lacks_segment = true;
       return;
     }
     PreferWorkers(holders, [&](const WorkerReport& report) { return report.id == worker->GetId(); });

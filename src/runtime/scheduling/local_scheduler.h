@@ -45,6 +45,8 @@ class LocalScheduler {
   const WorkerId* FindHolder(TaskIndex task) const;
   // The UserError or InternalError of `task`, or of a task that it depends on. Null if there is none.
   const RunStatus* FindFatalError(TaskIndex task) const;
+  // Whether `task`, or an unfinished one that it depends on, lacked a segment in the last AssignRuns.
+  bool LacksSegment(TaskIndex task) const { return tasks_.at(task).lacks_segment; }
   // Makes `task` run again, because its outputs are unreadable.
   void DiscardOutputs(TaskIndex task);
   // Why the last AssignRuns could not start a ready task, as a phrase without private values, or empty.
@@ -74,7 +76,8 @@ class LocalScheduler {
     RetryDelay retry_delay;
     FailureHistory failure_history;
     std::shared_ptr<const RunStatus> fatal_error;
-    bool is_needed = false;  // as of the last AssignRuns
+    bool is_needed = false;      // as of the last AssignRuns
+    bool lacks_segment = false;  // likewise
 
     bool IsDone() const { return !runs.empty() && runs[0].state == RunState::kDone; }
   };

@@ -20,6 +20,7 @@ namespace {
 StandaloneJob::StandaloneJob(const JobKey& key, const LocalJobRequest& request)
     : key_(key),
       stall_timeout_(request.stall_timeout),
+      reads_source_files_(!request.source_file_workers.empty()),
       scheduler_(key, request.job, request.source_file_workers, request.preferred_workers),
       has_finished_(request.job->GetTasks().size()) {
   for (const LocalOutput& output : request.outputs) required_tasks_.insert(output.task);
@@ -35,12 +36,12 @@ void StandaloneJob::ObserveWorkers(LiveWorkers& workers, RuntimeClock::time_poin
 
 void StandaloneJob::AssignRuns(LiveWorkers& workers, RuntimeClock::time_point now) {
   scheduler_.AssignRuns(required_tasks_, workers, now);
-  DetectStall(now);
+  DetectStall(workers, now);
 }
 
 // A run that takes long is no stall. So one is reported only at a repeated failure, for a blocked task,
 // or while nothing runs.
-void StandaloneJob::DetectStall(RuntimeClock::time_point now) {
+void StandaloneJob::DetectStall(const LiveWorkers& workers, RuntimeClock::time_point now) {
   if (!stall_timeout_) return;
   for (TaskIndex task = 0; task < has_finished_.size(); ++task) {
     if (has_finished_[task] || scheduler_.FindHolder(task) == nullptr) continue;
@@ -50,7 +51,9 @@ void StandaloneJob::DetectStall(RuntimeClock::time_point now) {
   const std::string& failures = scheduler_.GetFailureDescription();
   const bool has_new_failure =
       std::exchange(last_failure_description_, failures) != failures && !failures.empty();
-  const std::string& cause = failures.empty() ? scheduler_.GetObstacle() : failures;
+  std::string cause = failures.empty() ? scheduler_.GetObstacle() : failures;
+  // A delivery detects the loss of a worker with its files, and names that worker.
+  if (cause.empty() && workers.empty() && !reads_source_files_) cause = "a running worker";
   if (cause.empty()) {
     stall_time_.reset();
     return;

@@ -26,10 +26,11 @@ class StandaloneJob {
   std::optional<std::vector<WorkerFile>> FindOutputs(const std::vector<LocalOutput>& outputs) const;
 
  private:
-  void DetectStall(RuntimeClock::time_point now);
+  void DetectStall(const LiveWorkers& workers, RuntimeClock::time_point now);
 
   const JobKey key_;
   const std::optional<std::chrono::milliseconds> stall_timeout_;
+  const bool reads_source_files_;
   std::set<TaskIndex> required_tasks_;
   LocalScheduler scheduler_;
   std::optional<RunStatus> loading_error_;
