@@ -38,6 +38,7 @@ DuckDbErrorKind ClassifyError(std::string_view message) {
       {"Invalid type Error", kStatement},
       {"Not implemented Error", kStatement},
       {"INTERRUPT Error", kInterrupted},
+      {"Out of Memory Error: Failed to change memory limit", kLimitExceeded},
       {"Out of Memory Error: could not allocate block", kLimitExceeded},
       {"Out of Memory Error: failed to allocate data", kLimitExceeded},
       {"Out of Memory Error: failed to offload data block", kLimitExceeded},

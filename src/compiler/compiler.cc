@@ -108,11 +108,11 @@ class BatchCompiler {
     return imported;
   }
 
-  // The query with any_value in any order, unless the release policy refuses that.
+  // The query without the optional orders of its calls, unless the release policy refuses that.
   std::optional<Query> ImportUnorderedVariant(size_t index) {
     std::optional<Query> variant;
     const auto import_variant = [&] {
-      variant = ImportQuery(database_, catalog_, bound_queries_[index], /*orders_any_value=*/false);
+      variant = ImportQuery(database_, catalog_, bound_queries_[index], /*keeps_optional_orders=*/false);
       CheckReleasePolicy(*variant, options_.recipient, searches_[index]->GetAnalyzer());
     };
     return CatchRefusal(import_variant) ? std::nullopt : variant;

@@ -12,23 +12,6 @@
 namespace tercet {
 namespace {
 
-// Orders the operands of commutative operations. Terms that can fail keep their order, after the others,
-// since earlier terms may guard them.
-ExpressionPtr OrderOperands(const ExpressionPtr& original) {
-  ExpressionPtr expression = MapArguments(original, OrderOperands);
-  std::vector<ExpressionPtr> operands =
-      IsCallOf(expression, {Function::kAnd}) ? SplitConjunction(expression) : expression->arguments;
-  const bool is_symmetric = IsCallOf(expression, {Function::kEqual, Function::kNotEqual, Function::kMultiply,
-                                                  Function::kExactMultiply, Function::kIsNotDistinctFrom});
-  if (operands.size() < 2 || (!is_symmetric && !IsCallOf(expression, {Function::kAnd, Function::kOr})))
-    return expression;
-  std::ranges::stable_sort(operands, {}, [](const ExpressionPtr& operand) {
-    const bool can_fail = CanFail(operand);
-    return std::tuple(IsConstant(operand), can_fail, can_fail ? "" : GetFingerprint(operand));
-  });
-  return ReplaceArguments(expression, std::move(operands));
-}
-
 PlanPtr MergeFilters(const PlanPtr& plan) {
   const auto* outer = plan->GetIf<Filter>();
   const auto* inner = outer != nullptr ? plan->inputs.front()->GetIf<Filter>() : nullptr;
@@ -108,6 +91,21 @@ class Renumberer {
 };
 
 }  // namespace
+
+ExpressionPtr OrderOperands(const ExpressionPtr& original) {
+  ExpressionPtr expression = MapArguments(original, OrderOperands);
+  std::vector<ExpressionPtr> operands =
+      IsCallOf(expression, {Function::kAnd}) ? SplitConjunction(expression) : expression->arguments;
+  const bool is_symmetric = IsCallOf(expression, {Function::kEqual, Function::kNotEqual, Function::kMultiply,
+                                                  Function::kExactMultiply, Function::kIsNotDistinctFrom});
+  if (operands.size() < 2 || (!is_symmetric && !IsCallOf(expression, {Function::kAnd, Function::kOr})))
+    return expression;
+  std::ranges::stable_sort(operands, {}, [](const ExpressionPtr& operand) {
+    const bool can_fail = CanFail(operand);
+    return std::tuple(IsConstant(operand), can_fail, can_fail ? "" : GetFingerprint(operand));
+  });
+  return ReplaceArguments(expression, std::move(operands));
+}
 
 PlanPtr Canonicalize(const PlanPtr& plan) {
   // Above every final id, so that Renumberer tells renumbered columns from the others.

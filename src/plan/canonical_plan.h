@@ -17,6 +17,10 @@ PlanPtr PruneColumns(const PlanPtr& plan, const std::vector<ColumnId>& required)
 // position. Two plans that differ only in those respects get equal results.
 PlanPtr Canonicalize(const PlanPtr& plan);
 
+// Orders the operands of commutative operations. Terms that can fail keep their order, after the others,
+// since earlier terms may guard them.
+ExpressionPtr OrderOperands(const ExpressionPtr& original);
+
 // Text that is equal for two plans exactly if they are structurally equal, ColumnIds included. Canonicalize
 // the plans first to compare what they compute. It has one indented line per operator.
 std::string GetFingerprint(const PlanPtr& plan);

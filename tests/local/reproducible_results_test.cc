@@ -175,6 +175,37 @@ TEST_P(ReproducibleResultsTest, ReferencesWithDifferentFiltersAgree) {
         std::string("N1")}});
 }
 
+TEST_P(ReproducibleResultsTest, CallsWithOneOrderSelectTheSameRow) {
+  const auto count_groups = [](const char* condition, const char* rows = "t") {
+    return std::pair<std::string, SqlValue>(
+        fmt::format("SELECT count(*) FROM (SELECT 1 FROM {} GROUP BY k HAVING {})", rows, condition),
+        BigInt(kKeyCount));
+  };
+  ExpectAnswers({count_groups("first(p) + first(q) = 100"),
+                 count_groups("first(p) + first(q) = 100", "t WHERE bank = 1"),
+                 count_groups("last(p / 2 ORDER BY tie) + last(q / 2 ORDER BY tie) = 50"),
+                 count_groups("first(p ORDER BY tie) + any_value(q ORDER BY tie) = 100"),
+                 count_groups("first(id * 2 + bank) <> last(id * 2 + bank)"),
+                 count_groups("string_agg(bank, '') || string_agg(3 - bank, '') IN ('1221', '2112')",
+                              "t WHERE id < 6")});
+}
+
+TEST_P(ReproducibleResultsTest, SlicesOfTiedRowsAddUp) {
+  std::vector<std::pair<std::string, SqlValue>> expected;
+  for (const char* rows : {"t ORDER BY tie LIMIT 9", "t WHERE bank = 1 ORDER BY tie LIMIT 9",
+                           "t LIMIT 9 OFFSET 5", "t WHERE id < 9 AND bank = 1 ORDER BY tie"}) {
+    expected.emplace_back(fmt::format("WITH x AS (FROM {}) SELECT (SELECT sum(p) FROM (FROM x LIMIT 2)) + "
+                                      "(SELECT sum(p) FROM (FROM x OFFSET 2)) + sum(q) FROM x",
+                                      rows),
+                          BigInt(900));
+    expected.emplace_back(fmt::format("WITH x AS (FROM {}) SELECT (SELECT sum(100 - q) FROM (FROM x LIMIT "
+                                      "2)) + (SELECT sum(p) FROM (FROM x OFFSET 2)) - sum(p) FROM x",
+                                      rows),
+                          BigInt(0));
+  }
+  ExpectAnswers(expected);
+}
+
 INSTANTIATE_TEST_SUITE_P(WorkerCounts, ReproducibleResultsTest, ::testing::Values(1, 4));
 
 }  // namespace

@@ -46,7 +46,9 @@ ImportedAggregate ImportExtremeOfRow(const Json& json, AggregateCall call,
 }
 
 ImportedAggregate ImportOrderedCall(const Json& json, AggregateCall call, std::vector<SortKey> order,
+                                    const std::vector<SortKey>& tie_breakers,
                                     const ExpressionImporter& importer) {
+  std::ranges::copy(tie_breakers, std::back_inserter(order));
   call.arguments = {importer.ImportExpression(json.at("children").at(0))};
   ExpressionPtr& value = call.arguments.front();
   if (call.function == Function::kStringAgg || call.function == Function::kList) {
@@ -187,7 +189,8 @@ bool IsDistinctRowCount(const Json& json) {
 }
 
 ImportedAggregate ImportAggregateCall(const Json& json, const ExpressionImporter& importer,
-                                      const std::vector<SortKey>& input_order) {
+                                      const std::vector<SortKey>& input_order,
+                                      const std::vector<SortKey>& tie_breakers) {
   CheckKeys(json, {"name", "arguments", "original_arguments", "catalog_name", "schema_name", "has_serialize",
                    "function_data", "aggregate_type", "filter", "order_bys"});
   const Function function = ResolveAggregateFunction(GetString(json, "name"));
@@ -211,7 +214,7 @@ ImportedAggregate ImportAggregateCall(const Json& json, const ExpressionImporter
                              has_order ? importer.ImportOrder(json.at("order_bys").at("orders"))
                              : follows_input && function != Function::kMode ? input_order
                                                                             : std::vector<SortKey>(),
-                             importer);
+                             tie_breakers, importer);
   }
   if (has_order && HasProperty(function, FunctionProperty::kArgumentOfExtreme))
     RefuseConstruct("ORDER BY inside " + GetFunctionName(function), "write first(x ORDER BY y, z)");

@@ -14,7 +14,8 @@ struct ImportedAggregate {
 // `input_order` applies to a call without an ORDER BY of its own. If IsDistinctRowCount holds, the
 // caller must apply RewriteDistinctRowCount. Throws UserError outside the allow-list.
 ImportedAggregate ImportAggregateCall(const Json& json, const ExpressionImporter& importer,
-                                      const std::vector<SortKey>& input_order);
+                                      const std::vector<SortKey>& input_order,
+                                      const std::vector<SortKey>& tie_breakers);
 
 // DuckDB binds list(x ORDER BY x) as list_sort(list(x)). Moves each such order back into its call, in the
 // operator `json` and its descendants.

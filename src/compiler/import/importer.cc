@@ -65,12 +65,12 @@ bool InheritsAnswerOrder(const BoundQuery& bound) {
 }
 
 Query ImportQuery(PublicDatabase& database, const Catalog& catalog, const BoundQuery& bound,
-                  bool orders_any_value) {
+                  bool keeps_optional_orders) {
   Query query{.column_names = bound.column_names};
   try {
     PlanAnalyzer analyzer(catalog, database);
     query.root = importer::OperatorImporter(database, catalog.federation, analyzer)
-                     .ImportPlan(*bound.plan, orders_any_value);
+                     .ImportPlan(*bound.plan, keeps_optional_orders);
   } catch (const importer::Json::exception& error) {
     RefuseShape(error);
   }

@@ -34,8 +34,9 @@ bool InheritsAnswerOrder(const BoundQuery& bound);
 // and the fix, unless `sql` is one supported SELECT statement (docs/sql.md).
 // The plan enforces the tables' disclosure rules. `catalog` needs a snapshot of each table that `sql` reads.
 Query ImportQuery(PublicDatabase& database, const Catalog& catalog, const std::string& sql);
-// Without `orders_any_value`, the aggregate any_value ignores the order of its input.
+// Without `keeps_optional_orders`, the aggregate any_value ignores the order of its input, and each call
+// breaks its ties alone.
 Query ImportQuery(PublicDatabase& database, const Catalog& catalog, const BoundQuery& bound,
-                  bool orders_any_value = true);
+                  bool keeps_optional_orders = true);
 
 }  // namespace tercet

@@ -6,6 +6,7 @@
 
 #include "compiler/import/aggregate_importer.h"
 #include "compiler/import/call_importer.h"
+#include "compiler/import/common_ties.h"
 #include "compiler/import/disclosure_rules.h"
 #include "compiler/import/function_allow_list.h"
 #include "compiler/import/grouping_sets.h"
@@ -123,8 +124,8 @@ void SelectFirstValue(PlanAnalyzer& analyzer, Window& window, const Relation& in
 
 }  // namespace
 
-PlanPtr OperatorImporter::ImportPlan(const Json& json, bool orders_any_value) {
-  orders_any_value_ = orders_any_value;
+PlanPtr OperatorImporter::ImportPlan(const Json& json, bool keeps_optional_orders) {
+  keeps_optional_orders_ = keeps_optional_orders;
   Relation result = ImportOperator(json);
   result.plan = RestoreOrder(result);
   // An answer holds a list, an INTERVAL and the like as text.
@@ -294,16 +295,20 @@ Relation OperatorImporter::ImportAggregate(const Json& json) {
   PlanPtr rows = RemoveOrder(input.plan);
   const bool is_ordered = std::ranges::none_of(
       json.at("expressions"), [](const Json& call) { return IsSubqueryCheck(call, "count_star"); });
+  std::vector<std::vector<SortKey>> tie_breakers(json.at("expressions").size());
+  if (keeps_optional_orders_)
+    tie_breakers = ListCommonTieBreakers(builder_.GetAnalyzer(), input, ListCommonGroups(grouping),
+                                         json.at("expressions"), importer);
   std::vector<ImportedAggregate> aggregates;
   for (const Json& call : json.at("expressions")) {
     std::vector<SortKey> order = is_ordered ? input.order : std::vector<SortKey>();
-    if (!orders_any_value_ && call.at("name") == "any_value") order.clear();
+    if (!keeps_optional_orders_ && call.at("name") == "any_value") order.clear();
     if (!order.empty()) {
       order = GetOrderWithinGroups(
           builder_.GetAnalyzer(), input, ListCommonGroups(grouping),
           SelectsValueByOrder(call) ? importer.ImportExpression(call.at("children").at(0)) : nullptr);
     }
-    aggregates.push_back(ImportAggregateCall(call, importer, order));
+    aggregates.push_back(ImportAggregateCall(call, importer, order, tie_breakers[aggregates.size()]));
     std::ranges::copy(aggregates.back().calls, std::back_inserter(grouping.calls));
     if (!IsDistinctRowCount(call)) continue;
     if (json.at("grouping_sets").size() > 1) {

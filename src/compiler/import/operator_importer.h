@@ -17,7 +17,7 @@ class OperatorImporter {
       : database_(database), federation_(federation), builder_(analyzer) {}
 
   // Throws UserError for a construct outside the allow-list.
-  PlanPtr ImportPlan(const Json& json, bool orders_any_value);
+  PlanPtr ImportPlan(const Json& json, bool keeps_optional_orders);
 
  private:
   // What a filter above an operator requires of its rows.
@@ -62,7 +62,7 @@ class OperatorImporter {
   std::map<uint64_t, Relation> ctes_;       // by DuckDB's table index
   std::vector<CorrelationDomain> domains_;  // of the enclosing correlated subqueries, innermost last
   size_t domain_count_ = 0;
-  bool orders_any_value_ = true;
+  bool keeps_optional_orders_ = true;
 };
 
 // True if the operators of the correlated subquery `json` show that it has at most one row for each outer

@@ -72,7 +72,20 @@ std::vector<PlanColumn> ListOrderableColumns(const PlanPtr& plan, PassContext& c
   return columns;
 }
 
-PlanPtr CompleteOrder(const PlanPtr& plan, const Window& window, PassContext& context) {
+// For a secret `plan`, a hash of each input column that cannot be shared. PushExpressions moves it to the
+// owners.
+std::vector<ExpressionPtr> HashUnshareableColumns(const PlanPtr& plan, PassContext& context) {
+  std::vector<ExpressionPtr> hashes;
+  for (const PlanColumn& column : plan->inputs.front()->columns) {
+    if (column.type.kind == TypeKind::kOther && context.IsSecret(plan))
+      hashes.push_back(
+          MakeFunction(Function::kHash, {MakeCast(MakeColumn(column), kVarcharType)}, ParseType("UBIGINT")));
+  }
+  return hashes;
+}
+
+PlanPtr CompleteOrder(const PlanPtr& plan, const Window& window, const std::vector<ExpressionPtr>& last_keys,
+                      PassContext& context) {
   if (window.is_peer_order_irrelevant || !window.quantile_fractions.empty() ||
       std::ranges::none_of(window.calls, DependsOnOrderOfPeers))
     return plan;
@@ -88,6 +101,11 @@ PlanPtr CompleteOrder(const PlanPtr& plan, const Window& window, PassContext& co
     keys.insert(column.id);
     ordered.window.order.push_back({MakeColumn(column)});
     peers.window.order.push_back({MakeColumn(column)});
+  }
+  for (const ExpressionPtr& key : last_keys) {
+    if (context.analyzer.IsDetermined(input, keys, GetColumns(key))) continue;
+    ordered.window.order.push_back({key});
+    peers.window.order.push_back({key});
   }
   if (peers.window.order.empty()) return plan;
   for (size_t index = 0; index < window.calls.size(); ++index) {
@@ -105,17 +123,20 @@ PlanPtr CompleteOrder(const PlanPtr& plan, const Window& window, PassContext& co
 
 PlanPtr BreakNodeTies(const PlanPtr& node, PassContext& context) {
   if (!HasTies(context.analyzer, node)) return node;
-  if (const auto* window = node->GetIf<Window>()) return CompleteOrder(node, *window, context);
+  if (const auto* window = node->GetIf<Window>())
+    return CompleteOrder(node, *window, HashUnshareableColumns(node, context), context);
   Sort sort = *node->GetIf<Sort>();
   sort.keys = BreakTies(context.analyzer, node->inputs.front(), sort.keys,
                         MakeColumns(ListOrderableColumns(node, context)));
+  sort.keys =
+      BreakTies(context.analyzer, node->inputs.front(), sort.keys, HashUnshareableColumns(node, context));
   return RebuildNode(node, std::move(sort), node->inputs);
 }
 
 PlanPtr BreakWindowTies(const PlanPtr& plan, PassContext& context) {
   return TransformBottomUp(plan, [&](const PlanPtr& node) {
     const auto* window = node->GetIf<Window>();
-    return window != nullptr && !context.IsPublic(node) ? CompleteOrder(node, *window, context) : node;
+    return window != nullptr && !context.IsPublic(node) ? CompleteOrder(node, *window, {}, context) : node;
   });
 }
 

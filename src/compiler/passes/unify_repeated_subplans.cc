@@ -8,6 +8,7 @@
 #include "compiler/passes/determine_results.h"
 #include "plan/analysis/rounding_sensitivity.h"
 #include "plan/canonical_plan.h"
+#include "plan/expression_traits.h"
 #include "plan/reproducible_calls.h"
 #include "plan/tie_dependence.h"
 
@@ -62,14 +63,28 @@ bool CanHaveSeveralResults(const PlanPtr& node) {
          (window != nullptr && std::ranges::any_of(window->calls, DependsOnOrderOfPeers));
 }
 
-// Equal for the copies of `node`. Those of an Aggregate may differ in their calls.
+ExpressionPtr OrientComparisons(const ExpressionPtr& original) {
+  const ExpressionPtr expression = MapArguments(original, OrientComparisons);
+  return IsCallOf(expression, {Function::kGreater, Function::kGreaterEqual}) ? MirrorComparison(expression)
+                                                                             : expression;
+}
+
+ExpressionPtr NormalizeOperands(const ExpressionPtr& expression) {
+  return OrderOperands(OrientComparisons(expression));
+}
+
+// Equal for the copies of `node`. Those of an Aggregate may differ in their calls, and those of a Sort in the
+// LIMIT and OFFSET that the importer has merged into them.
 std::string GetCopyKey(PlanPtr node) {
+  if (const auto* sort = node->GetIf<Sort>()) node = MakeNode(Sort{sort->keys}, node->inputs, node->columns);
   if (const auto* aggregate = node->GetIf<Aggregate>()) {
     node = MakeNode(Aggregate{aggregate->groups}, node->inputs,
                     {node->columns.begin(), node->columns.begin() + std::ssize(aggregate->groups)});
   }
   ColumnId next_id = 0;
-  return GetFingerprint(CopyWithFreshIds(node, next_id));
+  return GetFingerprint(TransformBottomUp(CopyWithFreshIds(node, next_id), [](const PlanPtr& part) {
+    return MakeNode(MapExpressions(part->op, NormalizeOperands), part->inputs, part->columns);
+  }));
 }
 
 // The first of some copies with the calls of all.
@@ -94,7 +109,9 @@ struct MergedCopies {
     std::vector<PlanColumn>& columns = outputs.at(copy);
     columns.resize(aggregate.groups.size());
     for (const AggregateCall& call : std::get<Aggregate>(op).calls) {
-      const auto [entry, is_new] = call_columns.try_emplace(GetFingerprint(call));
+      const auto normalized =
+          std::get<Aggregate>(MapExpressions(Aggregate{.calls = {call}}, NormalizeOperands));
+      const auto [entry, is_new] = call_columns.try_emplace(GetFingerprint(normalized.calls.front()));
       if (is_new) {
         entry->second =
             merged.columns.emplace_back(context.MakeFreshColumn(copy->columns[columns.size()].type));
@@ -137,7 +154,10 @@ class CopyMerger {
     const MergedCopies& merged = *found->second;
     PlanPtr& result = results_[merged.node];
     if (!result) result = MapInputs(merged.node, merge_input);
-    return MakeNode(Project{MakeColumns(merged.outputs.at(plan))}, {result}, plan->columns);
+    PlanPtr rows = result;
+    if (const auto* sort = plan->GetIf<Sort>())
+      rows = RebuildNode(rows, Sort{rows->GetIf<Sort>()->keys, sort->limit, sort->offset}, rows->inputs);
+    return MakeNode(Project{MakeColumns(merged.outputs.at(plan))}, {rows}, plan->columns);
   }
 
  private:
@@ -189,7 +209,8 @@ class GraphUnfolder {
       inputs.push_back(UnfoldNode(node->inputs[index], copy->inputs[index]));
     PlanPtr result = ReplaceInputs(copy, std::move(inputs));
     if (context_.IsPublic(result)) return result;
-    if (repeated_nodes_.contains(node))
+    // The copies of a Sort share only their input.
+    if (repeated_nodes_.contains(node->GetIf<Sort>() != nullptr ? node->inputs.front() : node))
       result = MakeProjection(BreakNodeTies(result, context_), result->columns, {});
     return barrier_ids_.contains(node) ? MakeBarrier(result, barrier_ids_.at(node)) : result;
   }
