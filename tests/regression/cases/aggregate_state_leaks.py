@@ -7,8 +7,8 @@ WARM_UP_COUNT = 3
 REPEAT_COUNT = 10
 
 
-def check_worker_memory(federation: Federation, output: str) -> None:
-    """Repeats a query that fails in `output`. The states of its 10,000 groups take about 35 MiB."""
+def prepare_query(federation: Federation, output: str) -> str:
+    """Returns the approved file of a query that sums `output` over 10,000 groups."""
     federation.start_nodes(
         "CREATE TABLE t (k INTEGER NOT NULL, x INTEGER NOT NULL);",
         '[tables.t]\nowners = ["b"]\n' + ALLOW_ROWS,
@@ -16,6 +16,12 @@ def check_worker_memory(federation: Federation, output: str) -> None:
     federation.load_table("b", "t", "SELECT range % 10000 AS k, range AS x FROM range(200000)")
     query_file = federation.write_query(f"SELECT sum(y) FROM (SELECT {output} AS y FROM t GROUP BY k)")
     federation.approve_query(query_file, ["b"])
+    return query_file
+
+
+def check_worker_memory(federation: Federation, output: str) -> None:
+    """Repeats a query that fails in `output`. The states of its groups take about 35 MiB."""
+    query_file = prepare_query(federation, output)
     process_id = federation.get_nodes()["b/worker1"]["process_id"]
     memory_mib = []
     for _ in range(WARM_UP_COUNT + REPEAT_COUNT):
@@ -35,3 +41,10 @@ def case_error_above_ordered_aggregate(federation: Federation) -> None:
 def case_error_within_ordered_aggregate(federation: Federation) -> None:
     """A query whose aggregate overflows beside an ordered call leaves no memory allocated."""
     check_worker_memory(federation, "first(x ORDER BY x DESC) + var_pop(x * 1e300)")
+
+
+def case_error_under_raised_memory_limit(federation: Federation) -> None:
+    """The query fails, and is not retried, although its leaked states exceed a task's first memory limit."""
+    query_file = prepare_query(federation, "length(string_agg(x ORDER BY x)) + var_pop(x * 1e300)")
+    result = federation.run_command("run", query_file)
+    check_condition(result.exit_code != 0 and "out of range" in result.stderr, "an overflow", result)
