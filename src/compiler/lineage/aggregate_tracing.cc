@@ -219,7 +219,7 @@ Sources LineageTracer::TraceCall(const AggregateCall& call, ColumnId column, con
   const bool has_many_groups = std::ranges::any_of(
       grouping, [&](const Source& source) { return graph_.HasManyValues(source.origin); });
   if (has_many_groups && PicksRow(call)) MergeSources(result, TraceProtectedValues(call));
-  if (call.function == Function::kList || call.function == Function::kStringAgg) {
+  if (ListsValues(call)) {
     MergeSources(result, TraceProtectedValues(call));
     std::set<Source> listed = ListExactSources(TraceValue(call.arguments.at(0)));
     for (const Source& label : std::set(listed)) {

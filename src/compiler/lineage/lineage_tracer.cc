@@ -16,6 +16,10 @@ bool PicksValue(const AggregateCall& call) {
                                         FunctionProperty::kQuantile);
 }
 
+bool ListsValues(const AggregateCall& call) {
+  return call.function == Function::kList || call.function == Function::kStringAgg;
+}
+
 bool KeepsVeryFewRows(const PlanPtr& plan) {
   const auto* sort = plan->GetIf<Sort>();
   if (sort != nullptr && sort->limit && std::cmp_less_equal(*sort->limit, kMaxExposedRowCount)) return true;
@@ -50,7 +54,9 @@ std::set<Source> LineageTracer::TracePlan(const PlanPtr& plan) {
   } else if (plan->GetIf<Project>() != nullptr) {
     TraceProjection(plan);
   } else if (const auto* aggregate = plan->GetIf<Aggregate>()) {
-    return TraceAggregate(plan, *aggregate);
+    // A list has an element for each group of its input.
+    if (std::ranges::none_of(aggregate->calls, ListsValues)) grouping.clear();
+    grouping.merge(TraceAggregate(plan, *aggregate));
   } else if (const auto* window = plan->GetIf<Window>()) {
     TraceWindow(plan, *window);
   } else if (plan->GetIf<Union>() != nullptr) {
@@ -235,6 +241,10 @@ Sources LineageTracer::TraceValue(const ExpressionPtr& expression) {
   if (expression->type == kBooleanType && !is_connective)
     links_.RecordTest(TraceValues(arguments), IsOrderComparison(expression), expression);
   if (expression->type != kBooleanType && !is_connective) RecordNonlinearCall(expression);
+  std::map<Source, size_t> argument_counts;
+  for (const ExpressionPtr& argument : arguments) {
+    for (const Source& source : ListExactSources(TraceValue(argument))) ++argument_counts[source];
+  }
   Sources sources;
   for (size_t index = 0; index < arguments.size(); ++index) {
     const bool is_comparison =
@@ -243,8 +253,9 @@ Sources LineageTracer::TraceValue(const ExpressionPtr& expression) {
     for (const auto& [source, resolution] : TraceValue(arguments[index])) {
       const ComparedOperand operand =
           is_comparison ? ClassifyOperand(arguments[1 - index], source.origin) : ComparedOperand::kOther;
-      Resolution result =
-          resolution.ApplyCall(expression, index, FindScaling(expression, index, source), operand);
+      Scaling scaling = FindScaling(expression, index, source);
+      scaling.is_repeated = argument_counts[source] > 1;
+      Resolution result = resolution.ApplyCall(expression, index, scaling, operand);
       if (source.origin.is_row_number && source.IsDirect())
         result.SetPositions(TracePositions(expression, index, source.origin, resolution.GetPositions()));
       sources[source].Merge(result);

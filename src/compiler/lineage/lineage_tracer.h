@@ -16,6 +16,7 @@ namespace tercet::lineage {
 
 // Whether the result of `call` is the argument's value in one of the rows, or lies between two adjacent ones.
 bool PicksValue(const AggregateCall& call);
+bool ListsValues(const AggregateCall& call);
 bool PicksSameRowInEachFrame(const WindowCall& window_call);
 // Whether a limit leaves `plan` at most kMaxExposedRowCount rows.
 bool KeepsVeryFewRows(const PlanPtr& plan);

@@ -130,7 +130,9 @@ bool Resolution::AreResiduesExact() const {
   return residues_.CountCombinations() > split_allowance_ * kTolerance;
 }
 
-bool Resolution::IsExact() const { return min_bucket_width_ || AreResiduesExact(); }
+bool Resolution::IsExact() const {
+  return min_bucket_width_ || AreResiduesExact() || bit_tests_.CountCombinations() > kFewValuesBound;
+}
 
 bool Resolution::CanSelectFewValues() const {
   return !IsIdentity() || GetSelectivity() > Selectivity::kWideRange;
@@ -155,6 +157,10 @@ void Resolution::Merge(const Resolution& other) {
   split_allowance_ = std::min(split_allowance_, other.split_allowance_);
   residues_.Merge(other.residues_);
   classes_.Merge(other.classes_);
+  is_rounded_ |= other.is_rounded_;
+  decides_length_ |= other.decides_length_;
+  if (!nonmonotonic_call_) nonmonotonic_call_ = other.nonmonotonic_call_;
+  bit_tests_.Merge(other.bit_tests_);
   selection_.Merge(other.selection_);
   positions_.Merge(other.positions_);
 }
@@ -181,7 +187,11 @@ Resolution Resolution::Scale(double factor) const {
 
 Resolution Resolution::Bucket(const ExpressionPtr& call, double width) const {
   const double allowance = std::abs(width) / min_bucket_width_.value_or(kInfinity);
-  if (!(allowance * kTolerance >= 1)) return *this;
+  if (!(allowance * kTolerance >= 1)) {
+    Resolution rounded = *this;
+    rounded.is_rounded_ |= !IsLosslessCast(call);
+    return rounded;
+  }
   Resolution result = Classify(call, kAssumedBucketCount / std::min(split_allowance_, allowance));
   result.split_allowance_ = std::min(split_allowance_, allowance);
   return result;
@@ -285,6 +295,15 @@ Resolution Resolution::ApplyCall(const ExpressionPtr& call, size_t argument_inde
   if (min_bucket_width_) {
     result.selection_ =
         selection_.ApplyCall(call, argument_index, operand, /*is_coarse=*/!result.min_bucket_width_);
+    result.decides_length_ |=
+        call->kind == ExpressionKind::kFunction &&
+        (call->type.kind == TypeKind::kVarchar || call->type.kind == TypeKind::kOther) &&
+        IsNumberType(call->arguments[argument_index]->type);
+    if (IsCallOf(call, {Function::kAbs}) ||
+        (scaling.is_repeated && (is_rounded_ || nonmonotonic_call_ || call->kind == ExpressionKind::kCase)))
+      result.nonmonotonic_call_ = call;
+    if (!result.min_bucket_width_ && result.nonmonotonic_call_)
+      result.bit_tests_.Add(std::exchange(result.nonmonotonic_call_, nullptr), 2);
   }
   if (date_resolution_)
     result.date_resolution_ =
@@ -295,6 +314,7 @@ Resolution Resolution::ApplyCall(const ExpressionPtr& call, size_t argument_inde
 Resolution Resolution::ApplyFunction(const ExpressionPtr& call, size_t argument_index,
                                      Scaling scaling) const {
   const std::vector<ExpressionPtr>& arguments = call->arguments;
+  if (decides_length_ && IsCallOf(call, {Function::kLength, Function::kStrlen})) return *this;
   if (call->type.kind == TypeKind::kBoolean ||
       IsCallOf(call, {Function::kSign, Function::kLength, Function::kStrlen, Function::kBitCount}))
     return Classify(call, 2);
@@ -313,7 +333,10 @@ Resolution Resolution::ApplyFunction(const ExpressionPtr& call, size_t argument_
       argument_index == 0)
     return TakeSubstring(call, FindLiteralNumber(arguments[1]) == 1, FindLiteralNumber(arguments[2]));
   if (const auto result = ApplyArithmetic(call, argument_index, scaling)) return *result;
-  return ApplyDateFunction(call).value_or(Scale(kInfinity));
+  if (const auto result = ApplyDateFunction(call)) return *result;
+  Resolution result = Scale(kInfinity);
+  result.nonmonotonic_call_ = call;
+  return result;
 }
 
 }  // namespace tercet

@@ -17,8 +17,9 @@ namespace tercet {
 
 // What a multiplication or a division does to one of its operands.
 struct Scaling {
-  double factor = 1;      // at most
-  bool is_ratio = false;  // of two measures, which `factor` multiplies
+  double factor = 1;         // at most
+  bool is_ratio = false;     // of two measures, which `factor` multiplies
+  bool is_repeated = false;  // another operand, of any call, has the exact value of the same column
 };
 
 // Distinct expressions, each with the number of its results.
@@ -95,6 +96,11 @@ class Resolution {
   double split_allowance_ = kFewValuesBound;
   ResultCounts residues_;  // each low-order part that was taken, such as `x % 10` or `day(x)`
   ResultCounts classes_;
+  bool is_rounded_ = false;      // to steps that are too narrow for a bucket
+  bool decides_length_ = false;  // of a string, as n does in left(text, n)
+  // The outermost call that is not monotonic, such as abs(x - 8) or x - x // 2 * 2. Null if there is none.
+  ExpressionPtr nonmonotonic_call_;
+  ResultCounts bit_tests_;  // such calls whose result was tested; each can give one bit of the value
   ValueSelection selection_;
   PositionSelection positions_;
   std::shared_ptr<const Resolution> date_resolution_;  // null unless the column is a TIMESTAMP

@@ -5,6 +5,7 @@
 #include <ranges>
 #include <thread>
 
+#include "catalog/outdated_public_table.h"
 #include "catalog/publisher_copy.h"
 #include "common/crypto.h"
 #include "common/threads.h"
@@ -24,8 +25,13 @@ constexpr std::chrono::milliseconds kWatchdogInterval{200};
 // `snapshot add` and `approve` wait for the measurement, which the background loop repeats.
 constexpr std::chrono::seconds kStallTimeout{10};
 
+bool IsUsableSnapshot(const Federation& federation, const LoggedSnapshot& snapshot) {
+  return snapshot.policy_hashes.contains(federation.policy_hash) && IsValidSnapshot(federation, snapshot);
+}
+
 // The snapshots of all table parts but this organization's private ones that were the latest after the entry
-// `log_index`. The log keeps the metadata of dropped snapshots too.
+// `log_index`. The log keeps the metadata of dropped snapshots too. That of a public table may be outdated by
+// a later policy.
 SnapshotVersions SelectApprovedVersions(const CoordinatorContext& context, const LogState& state,
                                         uint64_t log_index) {
   std::map<std::pair<std::string, std::string>, DeliveryOrder> orders;  // by table and owner
@@ -39,8 +45,10 @@ SnapshotVersions SelectApprovedVersions(const CoordinatorContext& context, const
     const std::optional<uint64_t> version = order.FindLatestVersion();
     if (!version) continue;
     const LoggedSnapshot& snapshot = state.GetSnapshots().at(*version);
-    if (snapshot.policy_hashes.contains(context.federation.policy_hash) &&
-        IsValidSnapshot(context.federation, snapshot))
+    const auto table = context.federation.tables.find(part.first);
+    const bool is_public =
+        snapshot.record->IsPublic() && table != context.federation.tables.end() && table->second.is_public;
+    if (is_public || IsUsableSnapshot(context.federation, snapshot))
       versions[part.first][part.second] = *version;
   }
   return versions;
@@ -54,16 +62,48 @@ uint64_t GetDeliveryIndex(const LogState& state, const SnapshotVersions& version
   return log_index;
 }
 
+// Removes from `versions` the snapshots that the current policy does not accept. Returns the latest of them
+// for each table that has no other.
+std::map<std::string, LoggedSnapshot> ExtractOutdatedSnapshots(const CoordinatorContext& context,
+                                                               SnapshotVersions& versions) {
+  return context.log.ReadState([&](const LogState& state) {
+    std::map<std::string, LoggedSnapshot> outdated;
+    for (const auto& [table, parts] : std::exchange(versions, {})) {
+      for (const auto& [owner, version] : parts) {
+        const LoggedSnapshot& snapshot = state.GetSnapshots().at(version);
+        if (IsUsableSnapshot(context.federation, snapshot)) {
+          versions[table][owner] = version;
+        } else if (snapshot.log_index >= outdated[table].log_index) {
+          outdated[table] = snapshot;
+        }
+      }
+      if (versions.contains(table)) outdated.erase(table);
+    }
+    return outdated;
+  });
+}
+
 // This organization's manifests among `versions`, with the public tables and the other manifests that it saw
 // when it approved. No other organization can therefore choose what later measurements count. A late owner's
 // part is assumed to be large.
 CatalogContent LoadListingCatalog(const CoordinatorContext& context, const SnapshotVersions& versions,
                                   SnapshotVersions approved_versions) {
+  const std::map<std::string, LoggedSnapshot> outdated = ExtractOutdatedSnapshots(context, approved_versions);
   for (const auto& [table, version] : SelectOwnerVersions(versions, context.organization)) {
     if (!context.federation.tables.at(table).is_public)
       approved_versions[table][context.organization] = version;
   }
   CatalogContent content = LoadCatalogContent(context, approved_versions);
+  for (const auto& [name, snapshot] : outdated) {
+    const SnapshotRecord& record = *snapshot.record;
+    const TableDefinition& table = context.federation.tables.at(name);
+    if (record.public_rows) {
+      content.public_rows[name] = AdaptPublicRows(*record.public_rows, record.column_names, table);
+    } else if (record.public_segments) {
+      content.public_statistics[name] =
+          AdaptPublicStatistics(record.public_segments->statistics, record.column_names, table);
+    }
+  }
   constexpr uint64_t kAssumedRowCount = 1 << 24;
   constexpr uint64_t kAssumedStringLength = 16;
   for (const auto& [name, table] : context.federation.tables) {

@@ -1,0 +1,46 @@
+// The row-level check of lengths and comparisons that encode a value.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "tests/compiler/support/loan_catalog.h"
+
+namespace tercet {
+namespace {
+
+bool IsGroupRefused(const std::string& group) {
+  return IsRefusedAsRowLevel("SELECT DISTINCT " + group + " FROM loans");
+}
+
+// One number that holds the results of `test` for 12 powers of two, which {0} stands for.
+std::string CombineTests(const char* test) {
+  std::string sum = "0";
+  for (int power = 1; power < 1 << 12; power *= 2)
+    sum += fmt::format(" + {} * ({})::INTEGER", power, fmt::format(fmt::runtime(test), power));
+  return sum;
+}
+
+TEST(EncodedValuesTest, RefusesTestsOfSingleBits) {
+  for (const char* test :
+       {"amount // {0} <> amount // (2 * {0}) * 2", "amount - floor(amount / (2 * {0})) * 2 * {0} >= {0}",
+        "sin(amount * pi() / {0}) > 0", "sign(cos(amount / {0}))", "xor(amount, {0}) > amount"})
+    EXPECT_TRUE(IsGroupRefused(CombineTests(test))) << test;
+}
+
+TEST(EncodedValuesTest, AcceptsThresholds) {
+  for (const char* test :
+       {"amount > {0}", "sqrt(abs(amount)) > {0}", "amount > 0.0001 * {0} * (amount + customer)",
+        "round(amount / 7) > {0}", "opened + {0} > closed", "abs(amount) * {0} > customer"})
+    EXPECT_FALSE(IsGroupRefused(CombineTests(test))) << test;
+}
+
+TEST(EncodedValuesTest, RefusesALengthThatAValueDecides) {
+  const std::string text(3000, 'x');
+  for (const char* length : {"length(left('{}', amount))", "strlen(substring('{}', amount))",
+                             "length(right('{}', amount) || 'y')"})
+    EXPECT_TRUE(IsGroupRefused(fmt::format(fmt::runtime(length), text))) << length;
+  for (const char* length : {"length(name)", "length(amount::VARCHAR)", "length(replace(name, ' ', ''))"})
+    EXPECT_FALSE(IsGroupRefused(length)) << length;
+}
+
+}  // namespace
+}  // namespace tercet
