@@ -67,7 +67,7 @@ Sources LineageTracer::TracePickedValues(const AggregateCall& call, const Identi
     if (!graph_.IsProtected(source)) continue;
     const GroupSize max_size =
         PicksValue(call) || source.is_from_small_group ? GroupSize::kSmall : GroupSize::kSingleRow;
-    if (RecordQuantile(call, scans, source.origin) || has_threshold ||
+    if (RecordQuantile(call, scans, source.origin) || has_threshold || RepeatsRowValue(call, scans) ||
         std::min(scans.group_size, EstimateJoinedGroupSize(scans, source.origin)) <= max_size ||
         CanSelectFewRows(call, scans.group_sources, source.origin) ||
         CanSelectFewPositions(call, scans, source.origin) || SelectsExtremeRows(call, scans, source.origin))
@@ -216,6 +216,8 @@ Sources LineageTracer::TraceCall(const AggregateCall& call, ColumnId column, con
       result[source].Merge(resolution);
   }
   MergeSources(result, TracePickedValues(call, scans));
+  grouped_calls_[column] = {scans.groups, ListsValues(call)};
+  repeated_calls_[column] = {column};
   const bool has_many_groups = std::ranges::any_of(
       grouping, [&](const Source& source) { return graph_.HasManyValues(source.origin); });
   if (has_many_groups && PicksRow(call)) MergeSources(result, TraceProtectedValues(call));

@@ -11,6 +11,22 @@ namespace tercet::lineage {
 
 using enum SourceUse;
 
+namespace {
+
+// The most rows that the limits and offsets in `plan` leave; infinity without a limit.
+double BoundLimitedRows(const PlanPtr& plan) {
+  const auto* join = plan->GetIf<Join>();
+  const bool repeats_no_row = plan->inputs.size() == 1 || (join != nullptr && join->type > JoinType::kFull);
+  const double row_count =
+      repeats_no_row ? BoundLimitedRows(plan->inputs[0]) : std::numeric_limits<double>::infinity();
+  const auto* sort = plan->GetIf<Sort>();
+  if (sort == nullptr) return row_count;
+  const double remaining_count = row_count - static_cast<double>(sort->offset);
+  return sort->limit ? std::min(remaining_count, static_cast<double>(*sort->limit)) : remaining_count;
+}
+
+}  // namespace
+
 bool PicksValue(const AggregateCall& call) {
   return HasProperty(call.function, FunctionProperty::kSelectsByValue | FunctionProperty::kSelectsRow |
                                         FunctionProperty::kQuantile);
@@ -20,11 +36,7 @@ bool ListsValues(const AggregateCall& call) {
   return call.function == Function::kList || call.function == Function::kStringAgg;
 }
 
-bool KeepsVeryFewRows(const PlanPtr& plan) {
-  const auto* sort = plan->GetIf<Sort>();
-  if (sort != nullptr && sort->limit && std::cmp_less_equal(*sort->limit, kMaxExposedRowCount)) return true;
-  return plan->inputs.size() == 1 && KeepsVeryFewRows(plan->inputs[0]);
-}
+bool KeepsVeryFewRows(const PlanPtr& plan) { return BoundLimitedRows(plan) <= kMaxExposedRowCount; }
 
 std::vector<std::pair<ColumnId, ExpressionPtr>> ListDefinitions(const PlanPtr& plan) {
   std::vector<std::pair<ColumnId, ExpressionPtr>> definitions;
@@ -48,6 +60,7 @@ std::set<Source> LineageTracer::TracePlan(const PlanPtr& plan) {
   known_values_.DefineColumns(plan);
   ClassifyOutputs(plan);
   InheritRowGroups(plan);
+  InheritRepeatedCalls(plan);
   RecordExtremeRows(plan);
   if (plan->inputs.empty()) {
     TraceLeaf(plan);
@@ -72,7 +85,12 @@ std::set<Source> LineageTracer::TracePlan(const PlanPtr& plan) {
         }))
       std::ranges::copy(SplitConjunction(GetExpressions(plan->op).front()),
                         std::back_inserter(private_conjuncts_));
-    if (sort != nullptr && KeepsVeryFewRows(plan)) fixed_sources_.merge(ListExactSources(TraceColumns(plan)));
+    if (sort != nullptr && KeepsVeryFewRows(plan)) {
+      for (const Source& source : ListExactSources(TraceColumns(plan))) {
+        fixed_sources_.insert(source);
+        limited_scans_.insert(source.origin.scan_id);
+      }
+    }
     if (sort == nullptr || sort->limit) MergeSources(selectors_, TraceValues(GetExpressions(plan->op)));
     if (join == nullptr || join->type <= JoinType::kFull) AddSelectors(columns, GetExpressions(plan->op));
     if (join != nullptr && join->type > JoinType::kFull) TraceExistence(plan, *join);

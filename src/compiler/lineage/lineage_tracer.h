@@ -69,6 +69,12 @@ struct RowNumbering {
   std::set<double> offsets;  // of the rows that its call reads
 };
 
+// A call of an aggregate, or of a window over whole partitions.
+struct GroupedCall {
+  std::vector<TracedGroup> groups;
+  bool lists_values = false;
+};
+
 // The row of each group or frame whose value a call returns.
 struct PickedRow {
   std::set<Origin> values;  // the exact sources of its argument
@@ -326,6 +332,19 @@ class LineageTracer {
   // Whether the uses of row numbers can confine `call` to a few rows of `value` in a group.
   bool CanSelectFewPositions(const AggregateCall& call, const IdentifiedScans& scans, const Origin& value);
 
+  // repeated_value_tracing.cc
+
+  // Adds the outputs of `plan` to `definitions_` and `repeated_calls_`.
+  void InheritRepeatedCalls(const PlanPtr& plan);
+  // Follows a column through its copies to the expression or the column that defines it.
+  ExpressionPtr FindDefinition(ExpressionPtr expression) const;
+  // Whether each group of `outer_groups` lies within one of `inner_groups`.
+  bool CoversGroups(const std::vector<TracedGroup>& outer_groups,
+                    const std::vector<TracedGroup>& inner_groups) const;
+  // Whether all row values that `call` reads in a group come from one result of an inner call, or from the
+  // rows that a small limit leaves, so that it summarizes nothing.
+  bool RepeatsRowValue(const AggregateCall& call, const IdentifiedScans& scans);
+
   // extreme_row_tracing.cc
 
   // Returns the index of the new entry of `extreme_rows_`.
@@ -373,6 +392,10 @@ class LineageTracer {
   ColumnSet united_constants_;                  // the columns that are computed from a union of literals
   std::map<ColumnId, ColumnSet> call_columns_;  // ListCallColumns of each column
   std::map<ColumnId, PickedRow> picked_rows_;   // by call
+  Substitution definitions_;                    // of projections and groups
+  std::map<ColumnId, GroupedCall> grouped_calls_;
+  std::map<ColumnId, ColumnSet> repeated_calls_;  // of those, the ones that give a column all its row values
+  std::set<ColumnId> limited_scans_;              // of which a limit leaves very few rows
   std::vector<ExtremeRows> extreme_rows_;
   std::set<size_t> selected_extreme_rows_;  // by filters and joins
   std::map<ColumnId, ExtremeRowTests> extreme_row_columns_;

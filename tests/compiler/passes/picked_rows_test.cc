@@ -66,6 +66,50 @@ TEST(PickedRowsTest, FollowsTheSelectionIntoCallsAndGroups) {
     EXPECT_FALSE(IsRefused("customer", rows, call)) << call;
 }
 
+TEST(PickedRowsTest, RefusesASecondAggregateOfOnePickedRow) {
+  for (const char* rows :
+       {"(SELECT customer, arg_max(amount, opened) AS amount FROM loans GROUP BY 1)",
+        "(SELECT customer, 2 * first(amount ORDER BY opened) AS amount FROM loans GROUP BY 1)",
+        "(SELECT customer, arg_min(amount, opened) OVER (PARTITION BY customer) AS amount FROM loans)",
+        "customers JOIN (SELECT customer, arg_max(amount, opened) AS amount FROM loans GROUP BY 1) USING "
+        "(customer)"}) {
+    for (const char* call : {"sum(amount)", "avg(amount + 1)", "max(amount)"})
+      EXPECT_TRUE(IsRefused("customer", rows, call)) << call << rows;
+    EXPECT_FALSE(IsRefused("customer % 2", rows)) << rows;
+  }
+  EXPECT_FALSE(
+      IsRefused("customer",
+                "(SELECT customer, arg_max(amount, opened) AS amount FROM loans GROUP BY 1, year(opened))"));
+}
+
+TEST(PickedRowsTest, RefusesASecondAggregateOfAnyRefusedResult) {
+  for (const char* rows :
+       {"(SELECT customer, sum(amount) AS amount FROM loans GROUP BY 1 HAVING count(*) = 1)",
+        "(SELECT customer, list(amount ORDER BY opened)[2] AS amount FROM loans GROUP BY 1)",
+        "(SELECT customer, (SELECT amount FROM loans WHERE customer = c.customer) AS amount FROM customers "
+        "c)",
+        ("(SELECT customer, sum(amount) FILTER (n = 1) AS amount FROM (SELECT *, row_number() {1} AS n FROM "
+         "loans) GROUP BY 1)")}) {
+    EXPECT_TRUE(IsRefused("customer", rows)) << rows;
+    EXPECT_FALSE(IsRefused("customer % 2", rows)) << rows;
+  }
+  for (const char* sql :
+       {"SELECT max(names) FROM (SELECT string_agg(name) AS names FROM loans GROUP BY currency)",
+        "SELECT sum(amount) FROM (SELECT amount FROM loans ORDER BY opened LIMIT 1), range(3)",
+        "SELECT sum(amount) FROM ((SELECT amount FROM loans ORDER BY opened LIMIT 1) UNION ALL SELECT 0)"})
+    EXPECT_TRUE(IsRefusedAsRowLevel(sql)) << sql;
+}
+
+TEST(PickedRowsTest, SubtractsOffsetsFromInnerLimits) {
+  for (const char* rows :
+       {"(FROM (FROM loans ORDER BY opened LIMIT 100) ORDER BY name LIMIT 50 OFFSET 98)",
+        "(FROM (FROM (FROM loans ORDER BY opened LIMIT 100) OFFSET 50) OFFSET 49)",
+        "(FROM loans ORDER BY opened LIMIT 1) WHERE customer IN (SELECT customer FROM customers)"})
+    EXPECT_TRUE(IsRefused("currency", rows)) << rows;
+  EXPECT_FALSE(
+      IsRefused("currency", "(FROM (FROM loans ORDER BY opened LIMIT 100) ORDER BY name OFFSET 50)"));
+}
+
 TEST(PickedRowsTest, AcceptsConditionsThatKeepManyRowsPerKey) {
   for (const char* rows :
        {"loans WHERE reported = (SELECT max(reported) {0})",
