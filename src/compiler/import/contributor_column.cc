@@ -4,11 +4,25 @@
 #include <ranges>
 
 #include "common/error.h"
+#include "compiler/lineage/column_cardinality.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
 
 namespace tercet {
 namespace {
+
+// Whether `column` is the only column of a unique key that can name an entity. Of two such columns, either
+// may be a period or a category.
+bool IsSoleIdentifier(const TableDefinition& table, size_t column) {
+  const auto can_name_entity = [&](size_t index) {
+    const ColumnDefinition& definition = table.columns[index];
+    return !IsOwnerColumn(table, index) && !IsTemporal(definition.type) && !HasFewDeclaredValues(definition);
+  };
+  return std::ranges::any_of(table.unique_keys, [&](const std::vector<size_t>& key) {
+    return std::ranges::count(key, column) > 0 &&
+           (key.size() == 1 || (can_name_entity(column) && std::ranges::count_if(key, can_name_entity) == 1));
+  });
+}
 
 ContributorPlan ExtendScan(const PlanPtr& plan, const TableDefinition& table, size_t column_index,
                            const PlanColumn& added) {
@@ -24,6 +38,8 @@ ContributorPlan ExtendScan(const PlanPtr& plan, const TableDefinition& table, si
   const std::set<size_t> identifiers = ListIdentifierColumns(table, column_index);
   for (size_t index = 0; index < indexes.size(); ++index) {
     if (identifiers.contains(indexes[index])) result.identifiers.insert(node.columns[index].id);
+    if (index == position || IsSoleIdentifier(table, indexes[index]))
+      result.sole_identifiers.insert(node.columns[index].id);
   }
   return result;
 }
@@ -35,6 +51,8 @@ void TrackDependencies(const ContributorPlan& input, ColumnId column, const Expr
   const ColumnSet columns = GetColumns(definition);
   if (Intersects(columns, input.identifiers) || Intersects(columns, input.aliases))
     result.identifiers.insert(column);
+  if (Intersects(columns, input.sole_identifiers) || Intersects(columns, input.aliases))
+    result.sole_identifiers.insert(column);
   if (!result.aliases.contains(column) &&
       (Intersects(columns, input.aliases) || Intersects(columns, input.derived_columns)))
     result.derived_columns.insert(column);
@@ -134,7 +152,7 @@ std::set<size_t> ListIdentifierColumns(const TableDefinition& table, size_t colu
   for (const std::vector<size_t>& key : table.unique_keys) {
     for (const size_t column : key) {
       // Each contributor of a table of daily rows has the same dates.
-      if (key.size() == 1 || table.columns[column].type.kind != TypeKind::kDate) identifiers.insert(column);
+      if (key.size() == 1 || !IsTemporal(table.columns[column].type)) identifiers.insert(column);
     }
   }
   return identifiers;
@@ -184,7 +202,7 @@ ContributorPlan AddContributorColumn(const PlanPtr& tree, const PlanPtr& scan, s
     throw UserError("a window or a LIMIT below the last aggregate; apply it to the aggregate's rows");
   if (const auto* join = tree->GetIf<Join>()) ExtendJoin(tree, *join, index, result);
   if (sort == nullptr)
-    result.is_selected_by_identifier |= Intersects(GetReferencedColumns(tree->op), result.identifiers);
+    result.is_selected_by_identifier |= Intersects(GetReferencedColumns(tree->op), result.sole_identifiers);
   inputs[index] = result.plan;
   result.plan = ReplaceInputs(tree, std::move(inputs));
   return result;

@@ -17,7 +17,9 @@ struct ContributorPlan {
   ColumnSet derived_columns;               // the other columns that are computed from `column`
   ColumnSet identifiers;                   // the columns that are computed from `column` or from a unique key
   bool is_selected_by_identifier = false;  // in a filter or a join condition
-  Substitution constants;                  // the columns that are constant in the scan's rows
+  ColumnSet
+      sole_identifiers;    // those of `identifiers` that cannot be a period or a category of a composite key
+  Substitution constants;  // the columns that are constant in the scan's rows
 
   // The value of `expression` in all rows of the scan, or null if it can vary.
   ExpressionPtr FindConstant(const ExpressionPtr& expression) const;

@@ -91,7 +91,7 @@ ExpressionPtr MakeEmptyGroupCondition(const ContributorPlan& rows, const std::ve
   bool reads_identifier = rows.is_selected_by_identifier;
   std::vector<ExpressionPtr> equalities;
   for (size_t index = 0; index < groups.size(); ++index) {
-    reads_identifier |= Intersects(GetColumns(groups[index]), rows.identifiers);
+    reads_identifier |= Intersects(GetColumns(groups[index]), rows.sole_identifiers);
     if (const ExpressionPtr constant = rows.FindConstant(groups[index]))
       equalities.push_back(MakePredicate(Function::kIsNotDistinctFrom, {keys[index], constant}));
   }

@@ -142,14 +142,17 @@ uint64_t BoundMatches(const Catalog& catalog, const std::string& table, const st
   return bound;
 }
 
+bool HasFewDeclaredValues(const ColumnDefinition& column) {
+  return column.domain_values || column.domain_source ||
+         (IsExactType(column.type) && IsSmallRange(column.range.value_or(GetTypeRange(column.type))));
+}
+
 bool IsSmallKey(const Catalog& catalog, const ColumnReference& column) {
   const TableDefinition& table = catalog.federation.tables.at(column.table);
   const ColumnDefinition& definition = table.columns[column.column];
   return IsIdentifierColumn(catalog.federation, column) &&
-         std::ranges::count(table.keys, std::vector{column.column}) > 0 && !definition.domain_values &&
-         !definition.domain_source &&
-         !(IsExactType(definition.type) &&
-           IsSmallRange(definition.range.value_or(GetTypeRange(definition.type)))) &&
+         std::ranges::count(table.keys, std::vector{column.column}) > 0 &&
+         !HasFewDeclaredValues(definition) &&
          BoundTableRows(catalog, column.table) <= kFewValuesBound * kFewValuesBound;
 }
 
