@@ -4,7 +4,7 @@
 
 **Cause.** The log named only the compacted list, and the collector deleted the first list without looking for its successor.
 
-**Fix.** The first list stays while its successor is incomplete. If all known workers run and only the first list is complete, the coordinator logs a compaction back to it. That waits until no unfinished batch pins the snapshot, since a batch may have read the other row order; such a batch fails as before. One snapshot can be reverted once.
+**Fix.** The first list stays while its successor is incomplete. If all known workers run and only the first list is complete, the coordinator logs a compaction back to it. That waits until no unfinished batch pins the snapshot, since a batch may have read the other row order; bug 311 lifts that. One snapshot can be reverted once.
 
 **Tests.** `restore_after_compaction`.
 

@@ -1,9 +1,9 @@
-# Bug 311: a waiting batch fails after a restore from before a compaction
+# Bug 311: a waiting batch failed after a restore from before a compaction
 
-- **Status.** Open.
 - **Found by** an independent test of the fix of bug 284, by a model.
-- **Symptom.** The batch fails with "lost all replicas". Seconds later a new batch reads the same snapshot.
-- **Cause.** The log rejects a change of segments under an unfinished batch, because its attempts must read one row order. A restored owner cannot tell whether it has already supplied that batch.
-- **Considered.** Reverting regardless could mix two row orders in one answer. A fix needs the segment list's ID in the lineage of the batch's tasks, which was not attempted.
-- **Workaround.** Wait until the owner's `doctor` passes, and submit the batch under a new ID.
-- **Test.** `waiting_batch_after_restore.waiting_batch_after_compaction`, expected to fail.
+- **Symptom.** The batch failed with "lost all replicas". Seconds later a new batch read the same snapshot.
+- **Cause.** The log rejected a change of segments under an unfinished batch, because its attempts must read one row order.
+- **Fix.** The IDs of an owner's compactions, which the log has, are part of the lineage of a batch's tasks. So those that read the other order run again, and the log accepts a return to the first list under a batch. The coordinator proposes that only if its process cannot have started a batch with the compacted list.
+- **Limit.** If only the workers are restored, the coordinator still has that list. The batch then fails, as promised for a segment that all workers lack.
+- **Tests.** `waiting_batch_after_restore.*`, `RecoveryTest.InputsOfAnotherSegmentListAreSuppliedAgain`.
+- **Cost.** One field in the `compaction` record, and one in the reports to the leader.

@@ -79,6 +79,21 @@ TEST_F(RecoveryTest, InputsOfForgottenSettingsAreSuppliedAgain) {
   EXPECT_NE(cluster_.WaitForResult("batch", kLastQuery).attempt_id, attempt_id);
 }
 
+TEST_F(RecoveryTest, InputsOfAnotherSegmentListAreSuppliedAgain) {
+  const std::string attempt_id = RunBatch();
+  StopOrganization("south");
+  BatchSpec spec = MakeSalesBatch("batch");
+  spec.snapshots = GetSalesData().GetSnapshots("south");
+  spec.snapshots.begin()->second.compaction_id = "other";
+  cluster_.StartBatchAt("south", spec, cluster_.CompilePlan(spec));
+  RestartOrganization("south", false);
+  EXPECT_TRUE(WaitUntil([&] {
+    const auto result = cluster_.FindResult("batch", kLastQuery);
+    return result && result->attempt_id != attempt_id;
+  }));
+  ExpectSalesAnswers(cluster_, "batch");
+}
+
 TEST_F(RecoveryTest, SuccessivelyWipedPartiesAreRepairedWithTheSameAttempt) {
   const std::string attempt_id = RunBatch();
   for (const char* name : {"helper", "office", "north"}) {

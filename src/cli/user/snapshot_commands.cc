@@ -156,8 +156,21 @@ std::vector<AddSnapshotRequest> MakeAddRequests(const AddOptions& options, const
 
 void DeliverTables(const AddOptions& options, Client& client,
                    std::chrono::steady_clock::time_point start_time) {
-  const std::vector<AddSnapshotRequest> requests = MakeAddRequests(options, client);
-  const std::vector<AddedSnapshot> added = client.AddSnapshots(requests, start_time);
+  std::vector<AddSnapshotRequest> requests;
+  std::vector<AddedSnapshot> added;
+  while (true) {
+    requests.clear();
+    try {
+      requests = MakeAddRequests(options, client);
+      added = client.AddSnapshots(requests, start_time);
+      break;
+    } catch (const UserError& error) {
+      // If a policy was adopted meanwhile, the tables and columns are resolved again under it.
+      const bool concerns_schema =
+          requests.empty() || std::string_view(error.what()).starts_with(kLayoutMismatchMessage);
+      if (!concerns_schema || !client.FollowPolicyChange()) throw;
+    }
+  }
   for (size_t index = 0; index < added.size(); ++index)
     PrintAddedSnapshot(client.GetFederation(), requests[index], added[index]);
   if (!options.retention || options.request.is_dry_run) return;
@@ -173,19 +186,7 @@ void RunAdd(const AddOptions& options) {
     throw UserError("name the snapshot's files, or pass --empty for a snapshot without rows");
   }
   if (!options.request.business_date.empty()) ParseIsoDate(options.request.business_date);
-  std::unique_ptr<Client> client = options.client.MakeClient();
-  while (true) {
-    try {
-      DeliverTables(options, *client, start_time);
-      return;
-    } catch (const UserError& error) {
-      if (!std::string_view(error.what()).starts_with(kLayoutMismatchMessage)) throw;
-      // If a policy was adopted meanwhile, the tables and columns are resolved again under it.
-      const std::string policy_hash = client->GetFederation().policy_hash;
-      client = options.client.MakeClient();
-      if (client->GetFederation().policy_hash == policy_hash) throw;
-    }
-  }
+  DeliverTables(options, *options.client.MakeClient(), start_time);
 }
 
 void RunPrune(const PruneOptions& options) {

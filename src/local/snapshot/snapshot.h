@@ -79,6 +79,7 @@ struct Snapshot {
   std::map<uint64_t, DateRanges> source_dates;  // by source hash, if its delivery kept rows
   // False if it may keep rows of a release that recorded no HashRows.
   bool has_all_source_hashes = false;
+  std::string compaction_id;  // the logged ID of its list, if a compaction wrote that; not serialized
 };
 
 // `snapshot` with NULL in the columns that were appended to `table` since.

@@ -163,16 +163,14 @@ bool MayOverlapDates(const SourceFile& file, const DateRanges& ranges) {
          });
 }
 
-// Whether the files of `request` may have rows within `ranges`.
+// Whether the files of `request` may take the place of rows within `ranges`, perhaps with other dates.
 bool MayCorrectDates(const SnapshotRequest& request, const DateRanges& ranges) {
   return std::ranges::any_of(request.files, [&](const SourceFile& file) {
     if (request.replaced_dates.empty()) return MayOverlapDates(file, ranges);
     return file.row_count > 0 && std::ranges::any_of(request.replaced_dates, [&](const auto& entry) {
-             if (!ranges.contains(entry.first) || !file.date_ranges.contains(entry.first)) return true;
+             if (!ranges.contains(entry.first)) return true;
              const auto [first, last] = ranges.at(entry.first);
-             const auto [file_first, file_last] = file.date_ranges.at(entry.first);
-             const auto date = entry.second.lower_bound(std::max(first, file_first));
-             return date != entry.second.end() && *date <= std::min(last, file_last);
+             return entry.second.lower_bound(first) != entry.second.upper_bound(last);
            });
   });
 }

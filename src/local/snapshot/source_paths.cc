@@ -100,8 +100,8 @@ std::vector<std::string> ListSourceFiles(const fs::path& path) {
 }
 
 // glob(3) would treat a directory without search permission as one without matches.
-std::vector<std::string> ExpandSourcePattern(const fs::path& pattern) {
-  std::vector<fs::path> paths = {pattern.root_path()};
+std::vector<std::string> ExpandSourcePattern(const fs::path& pattern, const fs::path& base_directory) {
+  std::vector<fs::path> paths = {base_directory / pattern.root_path()};
   for (const fs::path& component : pattern.relative_path()) {
     for (const fs::path& directory : std::exchange(paths, {})) {
       if (GetFileType(directory) != fs::file_type::directory) continue;

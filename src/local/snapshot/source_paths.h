@@ -17,7 +17,9 @@ std::vector<std::string> ListSourceFiles(const std::filesystem::path& path);
 
 // ListSourceFiles of each path that the absolute glob `pattern` matches. Throws UserError if a directory that
 // may contain a match is unreadable.
-std::vector<std::string> ExpandSourcePattern(const std::filesystem::path& pattern);
+// A relative pattern starts at `base_directory`, whose name is literal.
+std::vector<std::string> ExpandSourcePattern(const std::filesystem::path& pattern,
+                                             const std::filesystem::path& base_directory = {});
 
 // SourceFile::partition_values of the file at `path`.
 std::map<std::string, std::string> ParsePartitionValues(const TableDefinition& table,

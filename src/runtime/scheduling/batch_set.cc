@@ -91,8 +91,12 @@ void BatchSet::ObserveWorkers(const Schedule& schedule, size_t worker_count, Liv
     const bool can_load = batch_schedule != nullptr && !batch_schedule->is_queued && worker_count > 0 &&
                           batch.graph->GetOrganizations().contains(organization_);
     if (can_load && !batch.dispatcher && !batch.is_broken && !workers.empty()) {
-      const LocalSettings* settings = FindValue(batch_schedule->settings, organization_);
-      CreateDispatcher(batch, settings != nullptr ? *settings : ChooseLocalSettings(worker_count, workers));
+      const LocalSettings* previous = FindValue(batch_schedule->settings, organization_);
+      LocalSettings settings = previous != nullptr ? *previous : ChooseLocalSettings(worker_count, workers);
+      settings.compaction_ids.clear();
+      for (const Snapshot& snapshot : std::views::values(batch.spec.snapshots))
+        settings.compaction_ids += snapshot.compaction_id;
+      CreateDispatcher(batch, settings);
     }
     if (batch.dispatcher) batch.dispatcher->ObserveWorkers(batch_schedule, workers, now);
   }

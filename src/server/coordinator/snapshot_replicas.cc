@@ -110,7 +110,14 @@ Snapshot SnapshotReplicas::LoadSnapshot(const std::string& snapshot_id) {
     }
     return state.GetSnapshots().at(found.value());
   };
-  return LoadList(context_.log.ReadState(find_snapshot)).snapshot;
+  const LoggedSnapshot logged = context_.log.ReadState(find_snapshot);
+  Snapshot snapshot = LoadList(logged).snapshot;
+  if (logged.list_id != snapshot_id) {
+    snapshot.compaction_id = logged.list_id;
+    const std::scoped_lock lock(health_mutex_);
+    loaded_compaction_ids_.insert(logged.list_id);
+  }
+  return snapshot;
 }
 
 StoredList SnapshotReplicas::LoadList(const LoggedSnapshot& snapshot) {
@@ -216,7 +223,16 @@ bool SnapshotReplicas::RevertLostCompactions(const std::vector<LoggedSnapshot>& 
     const auto has_first_list = [&](const WorkerInventory& inventory) {
       return inventory.items.list_ids.contains(snapshot_id);
     };
-    // A batch may have read the rows in the compacted order (I11).
+    // A batch keeps the list with which this process starts it. Its tasks that read another list at an
+    // earlier process run again, by LocalSettings::compaction_ids (I11).
+    const auto may_be_loaded = [&] {
+      const auto has_list = [&](const WorkerInventory& inventory) {
+        return inventory.items.list_ids.contains(snapshot.list_id);
+      };
+      if (std::ranges::any_of(inventories, has_list) || lists_.HasIntactList(snapshot.list_id)) return true;
+      const std::scoped_lock lock(health_mutex_);
+      return loaded_compaction_ids_.contains(snapshot.list_id);
+    };
     const auto is_pinned = [&](const LogState& state) {
       return state.FindPinningBatch(state.FindSnapshotVersion(snapshot.owner, snapshot_id).value())
           .has_value();
@@ -225,10 +241,11 @@ bool SnapshotReplicas::RevertLostCompactions(const std::vector<LoggedSnapshot>& 
         std::ranges::none_of(inventories, has_first_list) || !workers_.IncludesKnownWorkers(inventories) ||
         IsListComplete([&] { return GetCachedList(snapshot); }, inventories) ||
         !IsListComplete([&] { return lists_.LoadList(snapshot_id); }, inventories) ||
-        context_.log.ReadState(is_pinned))
+        (context_.log.ReadState(is_pinned) && may_be_loaded()))
       continue;
     try {
-      context_.log.CommitRecord(CompactionRecord{snapshot_id, snapshot_id}, kLogTimeout);
+      context_.log.CommitRecord(CompactionRecord{snapshot_id, snapshot_id, /*is_reversal=*/!may_be_loaded()},
+                                kLogTimeout);
       // A statement that repeats an earlier one has no effect.
       if (std::ranges::count(ListLiveSnapshots(), snapshot.list_id, &LoggedSnapshot::list_id) > 0) continue;
       has_changed = true;

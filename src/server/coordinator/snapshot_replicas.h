@@ -98,7 +98,8 @@ class SnapshotReplicas {
   std::map<std::pair<std::string, std::string>, StoredList> cached_lists_;  // by owner and list ID; likewise
   mutable std::mutex health_mutex_;
   ReplicaHealth health_;
-  std::set<std::string> lost_public_ids_;  // of other organizations' snapshots
+  std::set<std::string> lost_public_ids_;        // of other organizations' snapshots
+  std::set<std::string> loaded_compaction_ids_;  // that LoadSnapshot has returned
 };
 
 }  // namespace tercet

@@ -141,7 +141,9 @@ std::optional<std::vector<MatchedFile>> SourceFileService::MatchFiles(const std:
     throw UserError(fmt::format("the pattern {} is outside the import_directory {}", pattern,
                                 import_directory_.string()));
   }
-  for (const std::string& path : ExpandSourcePattern(absolute_pattern.lexically_normal())) {
+  const fs::path relative_pattern = absolute_pattern.lexically_normal().lexically_relative(directory);
+  for (const fs::path match : ExpandSourcePattern(relative_pattern, directory)) {
+    const std::string path = match.lexically_normal();
     const std::string version = GetFileVersion(path);
     if (version.empty() || !fs::is_regular_file(path)) throw UserError("cannot read " + path + " as a file");
     files.push_back({path, fs::relative(path, directory), version + " " + HashFileEnds(path)});

@@ -18,3 +18,18 @@ def case_correction_by_deletion_and_append(federation: Federation) -> None:
     check_success(federation.add_snapshot("b", "t", corrected_file, "--append"), "the correction")
     federation.add_snapshot("b", "t", original_file, "--append")
     check_rows(federation.run_approved_sql("SELECT sum(amount) FROM t", ["b"]), [["1061"]])
+
+
+def case_correction_of_wrong_date(federation: Federation) -> None:
+    """The nightly append is repeated after one `--replace` of two dates has corrected its rows' date."""
+    federation.start_nodes(
+        "CREATE TABLE t (day DATE NOT NULL, amount BIGINT);", '[tables.t]\nowners = ["b"]\n'
+    )
+    federation.load_table("b", "t", "SELECT DATE '2026-01-01' AS day, 100 AS amount FROM range(10)")
+    original_file = federation.write_file("original.csv", ROWS)
+    corrected_file = federation.write_file("corrected.csv", ROWS.replace("01-02", "01-03"))
+    check_success(federation.add_snapshot("b", "t", original_file, "--append"), "the append")
+    options = ("--replace", "day=2026-01-02", "--replace", "day=2026-01-03")
+    check_success(federation.add_snapshot("b", "t", corrected_file, *options), "the correction")
+    federation.add_snapshot("b", "t", original_file, "--append")
+    check_rows(federation.run_approved_sql("SELECT sum(amount) FROM t", ["b"]), [["1030"]])

@@ -154,7 +154,7 @@ std::shared_ptr<const BatchPlan> TestCluster::CompilePlan(const BatchSpec& spec)
 
 void TestCluster::StartBatchAt(const std::string& organization, BatchSpec spec,
                                std::shared_ptr<const BatchPlan> plan) {
-  spec.snapshots = data_.GetSnapshots(organization);
+  spec.snapshots.merge(data_.GetSnapshots(organization));
   batches_[organization][spec.batch_id] = {spec, plan};
   if (const auto& coordinator = nodes_.at({organization}).coordinator) {
     coordinator->StartBatch(std::move(spec), std::move(plan));
