@@ -421,14 +421,15 @@ TEST_F(OwnerStatementsTest, StringsBeyondTheMemoryLimitFailOnlyTheirQuery) {
         "printf('%*d', amount, k)",
         "replace(repeat(repeat(status, 1000), 100), 'v', repeat(repeat(status, 1000), 100))"})
     queries.push_back(fmt::format("SELECT count(*) FROM t WHERE contains({}, 'z')", text));
-  queries.push_back("SELECT count(*) FROM t WHERE printf('{" + std::string(200'000, 'a') + "%d', k) <> ''");
   const std::vector<SqlResult> results = RunQueries(queries);
   EXPECT_EQ(results[0].answer.rows.rows, std::vector<SqlRow>{{BigInt(24)}});
   for (size_t index = 1; index < results.size(); ++index)
     EXPECT_THAT(results[index].answer.error.value_or(""), HasSubstr("memory")) << queries[index];
-  ExpectReferenceAnswers({"SELECT count(*) FROM t WHERE contains(repeat(repeat(status, 1000), 100), 'dvo')",
-                          "SELECT count(*) FROM t WHERE printf('%5000d', k) LIKE '%3'",
-                          "SELECT count(*) FROM t WHERE printf('%*d', k, amount) LIKE '%9'"});
+  ExpectReferenceAnswers(
+      {"SELECT count(*) FROM t WHERE contains(repeat(repeat(status, 1000), 100), 'dvo')",
+       "SELECT count(*) FROM t WHERE printf('%5000d', k) LIKE '%3'",
+       "SELECT count(*) FROM t WHERE printf('%*d', k, amount) LIKE '%9'",
+       "SELECT count(*) FROM t WHERE printf('{" + std::string(200'000, 'a') + "%d', k) <> ''"});
 }
 
 }  // namespace

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "plan/analysis/rounding_sensitivity.h"
+
 namespace tercet {
 namespace {
 
@@ -37,6 +39,24 @@ ExpressionPtr ComputeCastError(const ExpressionPtr& operand) {
 }
 
 }  // namespace
+
+bool HasTooManyRoundedMoments(const PlanPtr& plan, PlanAnalyzer& analyzer) {
+  // Those of 28 correlations of numbered rows take 3 GiB.
+  constexpr size_t kMaxCoMomentCount = 84;
+  const ColumnSet sensitive_columns = FindRoundingSensitiveColumns(plan);
+  size_t co_moment_count = 0;
+  for (const PlanPtr& node : ListNodes(plan)) {
+    for (const auto& [call, column] : ListCalls(node)) {
+      if (HasProperty(call.function, FunctionProperty::kMoment) && sensitive_columns.contains(column.id) &&
+          analyzer.GetPlacement(node).placement == Placement::kSecret &&
+          analyzer.GetRowBound(node->inputs.front()) <= kMaxNumberedRowCount)
+        co_moment_count += call.function == Function::kCorr || call.function == Function::kRegrR2
+                               ? 3
+                               : call.arguments.size();
+    }
+  }
+  return co_moment_count > kMaxCoMomentCount;
+}
 
 MomentRounding::MomentRounding(std::vector<ExpressionPtr> operands, ExpressionPtr filter, ExpressionPtr count,
                                CallRewriter& rewriter)

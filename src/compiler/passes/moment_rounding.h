@@ -48,4 +48,7 @@ class MomentRounding {
   std::vector<std::vector<ExpressionPtr>> values_;  // by operand and row; arbitrary after `count_` rows
 };
 
+// True if the circuits of MomentRounding for the imported `plan` would exceed the compiler's memory limit.
+bool HasTooManyRoundedMoments(const PlanPtr& plan, PlanAnalyzer& analyzer);
+
 }  // namespace tercet

@@ -12,6 +12,7 @@
 #include "plan/analysis/overflow.h"
 #include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
+#include "plan/reproducible_calls.h"
 #include "plan/substitution_size.h"
 #include "plan/sweep_condition.h"
 #include "secure/expression_support.h"
@@ -127,11 +128,25 @@ class ExpressionPusher {
     });
   }
 
+  bool CanFailAfterInlining(const PlanPtr& plan, const ExpressionPtr& expression) const {
+    if (CanRaiseError(expression)) return true;
+    const ColumnSet sources = FindSourceColumns(plan, GetColumns(expression));
+    return std::ranges::any_of(ListNodes(plan), [&](const PlanPtr& node) {
+      return (node->GetIf<Project>() != nullptr || node->GetIf<Aggregate>() != nullptr) &&
+             context_.IsSecret(node) &&
+             std::ranges::any_of(GetDefinitions(node), [&](const auto& definition) {
+               return sources.contains(definition.first) && CanRaiseError(definition.second);
+             });
+    });
+  }
+
   // The error is always deferred, even an overflow: owners also evaluate groups that a later filter removes.
   ExpressionPtr PushIfUnsupported(PlanPtr& plan, const ExpressionPtr& expression) {
     if (!context_.IsSecret(plan)) return nullptr;
     PlanPtr extended_plan = plan;
-    ExpressionPtr pushed = PushWithDeferredError(extended_plan, expression, PushScope::kAllOperators);
+    ExpressionPtr pushed = CanFailAfterInlining(plan, expression)
+                               ? PushWithDeferredError(extended_plan, expression, PushScope::kAllOperators)
+                               : PushInto(extended_plan, expression, PushScope::kAllOperators);
     PlanAnalyzer& analyzer = context_.analyzer;
     if (!pushed || CanEvaluateOnShares(analyzer.GetDatabase(), expression,
                                        analyzer.GetColumnBounds(RemoveSecretConditions(plan))))

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "compiler/import/ordering.h"
+#include "compiler/passes/moment_rounding.h"
 #include "compiler/passes/moments.h"
 #include "compiler/passes/protect_summands.h"
 #include "plan/analysis/dependency_graph.h"
@@ -76,7 +77,9 @@ bool HasMoment(const PlanPtr& node) {
 
 void PlanSearch::RunFirstTrial(Query imported) {
   imported_ = std::move(imported);
-  best_ = RunTrial(analyzer_, imported_, options_, {}, nullptr, pass_cache_);
+  Alternatives alternatives;
+  if (HasTooManyRoundedMoments(imported_.root, analyzer_)) alternatives[kOmitMomentRounding] = 1;
+  best_ = RunTrial(analyzer_, imported_, options_, std::move(alternatives), nullptr, pass_cache_);
 }
 
 void PlanSearch::ImprovePlan(const KeyListUses& key_list_uses) {

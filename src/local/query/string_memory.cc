@@ -116,13 +116,38 @@ ExpressionPtr MeasurePadding(const ExpressionPtr& call) {
                    has_specifier(kDynamicSpecifier), dynamic_widths, narrow_widths});
 }
 
+// An upper bound on the bytes by which the result of `call` exceeds its operands. Null if only Growth has
+// one.
+ExpressionPtr MeasureAddedBytes(const ExpressionPtr& call) {
+  using enum Function;
+  const auto measure_operand = [&](size_t index) { return MeasureOperand(call->arguments[index]); };
+  if (IsCallOf(call, {kLpad, kRpad}))
+    return Apply(kMultiply, measure_operand(1), MakeReal(GetGrowth(call).constant));
+  if (IsCallOf(call, {kConcatWs}))
+    return Apply(kMultiply, measure_operand(0), MakeReal(GetGrowth(call).constant));
+  if (!IsCallOf(call, {kReplace, kRegexpReplace})) return nullptr;
+  const ExpressionPtr match_count =
+      call->function == kReplace
+          ? Apply(kDivide, measure_operand(0), Apply(kGreatest, measure_operand(1), MakeReal(1)))
+          : Apply(kAdd, measure_operand(0), MakeReal(1));
+  return Apply(kMultiply, match_count, measure_operand(2));
+}
+
 // An upper bound on the bytes of the result of `call`, which does not evaluate `call` itself.
 ExpressionPtr MeasureResult(const ExpressionPtr& call) {
   ExpressionPtr bytes = MakeReal(1);
   for (const ExpressionPtr& operand : call->arguments) {
     if (HasVariableLength(operand->type)) bytes = Apply(Function::kAdd, bytes, MeasureOperand(operand));
   }
-  const auto [constant, index] = GetGrowth(call);
+  if (const ExpressionPtr added_bytes = MeasureAddedBytes(call))
+    return Apply(Function::kAdd, bytes, added_bytes);
+  auto [constant, index] = GetGrowth(call);
+  if (const auto* format = std::get_if<std::string>(&call->arguments.front()->value);
+      format != nullptr && IsFormatting(call)) {
+    constant +=
+        static_cast<double>(std::ranges::count(*format, call->function == Function::kFormat ? '{' : '%'));
+    index.reset();
+  }
   const ExpressionPtr factor =
       index ? Apply(Function::kAdd, MakeReal(constant), MeasureOperand(call->arguments[*index]))
             : MakeReal(constant);
@@ -229,6 +254,19 @@ double GetLeastBytePairLimit(const ExpressionPtr& expression) {
   return limit;
 }
 
+// A CASE that returns the leading operands of `coalesce` without a call of the least `limit`, if one is not
+// NULL.
+ExpressionPtr GuardCoalesce(const ExpressionPtr& coalesce, double limit) {
+  std::vector<ExpressionPtr> branches;
+  for (const ExpressionPtr& operand : coalesce->arguments) {
+    if (GetLeastBytePairLimit(operand) == limit) break;
+    branches.push_back(MakePredicate(Function::kIsNotNull, {operand}));
+    branches.push_back(operand);
+  }
+  branches.push_back(coalesce);
+  return MakeCase(std::move(branches));
+}
+
 // If `is_filter`, the result may be FALSE instead of NULL.
 ExpressionPtr GuardOperands(const ExpressionPtr& expression, bool is_filter) {
   const double limit = GetLeastBytePairLimit(expression);
@@ -237,6 +275,7 @@ ExpressionPtr GuardOperands(const ExpressionPtr& expression, bool is_filter) {
   ExpressionPtr result = MapArguments(expression, [&](const ExpressionPtr& operand) {
     return GuardOperands(operand, is_filter && is_connective);
   });
+  if (IsCallOf(result, {Function::kCoalesce})) return GuardCoalesce(result, limit);
   if (!is_connective) return result;
   const bool is_or = expression->function == Function::kOr;
   std::vector<ExpressionPtr> branches;
@@ -250,6 +289,19 @@ ExpressionPtr GuardOperands(const ExpressionPtr& expression, bool is_filter) {
   if (branches.empty()) return result;
   branches.push_back(std::move(result));
   return MakeCase(std::move(branches));
+}
+
+// DuckDB evaluates the arguments of an aggregate call also in the rows that its FILTER excludes.
+Operator GuardFilteredArguments(Operator op) {
+  auto* aggregate = std::get_if<Aggregate>(&op);
+  if (aggregate == nullptr) return op;
+  for (AggregateCall& call : aggregate->calls) {
+    for (ExpressionPtr& argument : call.arguments) {
+      if (call.filter && GetLeastBytePairLimit(argument) < kUnboundedLength)
+        argument = MakeCase({call.filter, argument, MakeConstant({}, argument->type)});
+    }
+  }
+  return op;
 }
 
 }  // namespace
@@ -272,7 +324,7 @@ PlanPtr GuardQuadraticCalls(const PlanPtr& plan, const std::function<bool(const 
       return MakeConjunction(std::move(conjuncts));
     };
     const PlanPtr mapped = MapInputs(node, guard_node);
-    const Operator op = MapExpressions(mapped->op, guard_expression);
+    const Operator op = MapExpressions(GuardFilteredArguments(mapped->op), guard_expression);
     const bool is_unchanged = std::ranges::equal(
         GetExpressions(op), GetExpressions(mapped->op),
         [](const ExpressionPtr& left, const ExpressionPtr& right) { return AreEqual(left, right); });

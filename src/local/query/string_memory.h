@@ -13,8 +13,8 @@
 namespace tercet {
 
 // DuckDB can reorder the operands of AND and OR. Returns an equivalent plan in which a CASE skips a quadratic
-// call where another operand decides the result; `plan` itself if it has no such call. Nodes for which
-// `is_stored` is true stay unchanged.
+// call where another operand decides the result, also of a COALESCE, or a FILTER excludes the row; `plan`
+// itself if it has no such call. Nodes for which `is_stored` is true stay unchanged.
 PlanPtr GuardQuadraticCalls(const PlanPtr& plan, const std::function<bool(const PlanPtr&)>& is_stored);
 
 // For one statement.
