@@ -83,6 +83,10 @@ void ReadZstdFile(const std::filesystem::path& path, const ByteConsumer& consume
     const size_t result = ZSTD_decompressStream(context.get(), &target, &source);
     if (ZSTD_getErrorCode(result) == ZSTD_error_memory_allocation)
       throw EnvironmentError("zstd is out of memory");
+    if (ZSTD_getErrorCode(result) == ZSTD_error_frameParameter_windowTooLarge)
+      throw UserError(fmt::format(
+          "{}: the zstd window exceeds 128 MiB, or the file is corrupt; compress it without --long",
+          path.string()));
     if (ZSTD_isError(result) != 0) FailVerification(path, ZSTD_getErrorName(result));
     input.remove_prefix(source.pos);
     consume_bytes({output.data(), target.pos});

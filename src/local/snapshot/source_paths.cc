@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <array>
+#include <fstream>
+#include <nlohmann/json.hpp>
 
 #include "common/ascii.h"
 #include "common/error.h"
@@ -54,6 +56,24 @@ void CheckTableLog(fs::path directory) {
   }
 }
 
+// The files that a commit of Databricks has replaced stay in the directory until a VACUUM.
+void CheckCommitMarker(const fs::path& marker) {
+  std::ifstream file(marker);
+  if (!file.is_open()) FailSourceRead(marker, {errno, std::generic_category()});
+  std::string text;
+  if (std::getline(file, text, '\0').bad()) FailSourceRead(marker, {errno, std::generic_category()});
+  const auto commit = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
+  if (!commit.contains("removed")) return;
+  for (const nlohmann::json& name : commit.at("removed")) {
+    if (!name.is_string()) continue;
+    const fs::path path = marker.parent_path() / name.get<std::string>();
+    if (GetFileType(path) != fs::file_type::regular) continue;
+    throw UserError(
+        fmt::format("{} is obsolete according to {}; remove it, or export into an empty directory",
+                    path.string(), marker.filename().string()));
+  }
+}
+
 // Sorted, and without markers.
 std::vector<std::string> ListNames(const fs::path& directory) {
   std::vector<std::string> names;
@@ -61,6 +81,7 @@ std::vector<std::string> ListNames(const fs::path& directory) {
   for (fs::directory_iterator entry(directory, error); !error && entry != fs::directory_iterator();
        entry.increment(error)) {
     const std::string name = entry->path().filename();
+    if (name.starts_with("_committed_")) CheckCommitMarker(entry->path());
     if (!IsMarker(name)) names.push_back(name);
   }
   if (error) FailSourceRead(directory, error);

@@ -85,5 +85,13 @@ TEST_P(CompressedSourceTest, RefusesAWrongChecksumAndTrailingBytes) {
 
 INSTANTIATE_TEST_SUITE_P(Formats, CompressedSourceTest, testing::Values("gz", "ZST"));
 
+TEST(ZstdWindowTest, NamesTheRemedyForAWindowOf256Mib) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.GetPath() / "t.csv.zst";
+  WriteFileAtomically(path, std::string_view("\x28\xB5\x2F\xFD\x00\x90\x01\x00\x00", 9));  // an empty frame
+  EXPECT_THAT([&] { HashDecompressedContent(path, ""); },
+              testing::ThrowsMessage<UserError>(testing::HasSubstr("without --long")));
+}
+
 }  // namespace
 }  // namespace tercet

@@ -42,5 +42,16 @@ TEST(SourcePathsTest, RefusesAPatternThatPassesThroughAnUnreadablePath) {
   }
 }
 
+TEST(SourcePathsTest, RefusesAFileThatACommitHasRemoved) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path& root = directory.GetPath();
+  for (const char* name : {"old.csv", "new.csv", "_committed_1"}) WriteFileAtomically(root / name, "");
+  WriteFileAtomically(root / "_committed_2", R"({"added":["new.csv"],"removed":["old.csv"]})");
+  EXPECT_THAT([&] { ListSourceFiles(root); },
+              testing::ThrowsMessage<UserError>(testing::HasSubstr("old.csv is obsolete")));
+  std::filesystem::remove(root / "old.csv");
+  EXPECT_THAT(ListSourceFiles(root), ElementsAre(root / "new.csv"));
+}
+
 }  // namespace
 }  // namespace tercet
