@@ -15,6 +15,9 @@ namespace tercet {
 namespace {
 
 constexpr size_t kHashesPerSection = 1 << 20;
+// The rows of a small part of a new delivery may all recur by chance.
+constexpr uint64_t kMaxRecurringRowCount = 16;
+constexpr uint64_t kMaxRecurringRowPercent = 10;
 constexpr const char* kBaseSection = "base";
 
 std::string GetFileSection(size_t file_index) { return fmt::format("file_{}", file_index); }
@@ -84,6 +87,8 @@ TaskSummary RunCompareTask(const SnapshotTaskContext& context) {
 
 std::optional<std::string> FindContainedFile(const Catalog& catalog, SnapshotRequest request,
                                              const SnapshotJobRunner& run_job) {
+  uint64_t total_row_count = 0;
+  for (const SourceFile& file : request.files) total_row_count += file.row_count;
   std::erase_if(request.files, [&](const SourceFile& file) {
     return file.row_count == 0 || !request.base || HasNewDate(file, *request.base);
   });
@@ -92,10 +97,16 @@ std::optional<std::string> FindContainedFile(const Catalog& catalog, SnapshotReq
   std::set<size_t> files_with_new_rows;
   for (TaskSummary& summary : run_job(std::make_shared<const SnapshotJob>(catalog, request)))
     files_with_new_rows.merge(summary.files_with_new_rows);
+  std::optional<std::string> first_path;
+  uint64_t contained_row_count = 0;
   for (size_t index = 0; index < request.files.size(); ++index) {
-    if (!files_with_new_rows.contains(index)) return request.files[index].path;
+    const SourceFile& file = request.files[index];
+    if (files_with_new_rows.contains(index)) continue;
+    if (file.row_count > kMaxRecurringRowCount) return file.path;
+    if (!first_path) first_path = file.path;
+    contained_row_count += file.row_count;
   }
-  return std::nullopt;
+  return 100 * contained_row_count > kMaxRecurringRowPercent * total_row_count ? first_path : std::nullopt;
 }
 
 }  // namespace tercet

@@ -8,7 +8,8 @@
 
 namespace tercet {
 
-// The path of the first non-empty file of `request` of which `request.base` has each row at least as often.
+// The path of a non-empty file of `request` of which `request.base` has each row at least as often.
+// Files of up to 16 rows count only if they add up to more than a tenth of all files' rows.
 // Rows are compared by 64-bit hashes. No job runs if each file has a date outside the base's range.
 std::optional<std::string> FindContainedFile(const Catalog& catalog, SnapshotRequest request,
                                              const SnapshotJobRunner& run_job);

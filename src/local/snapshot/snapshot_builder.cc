@@ -182,11 +182,13 @@ void RecordSources(const SnapshotRequest& request, const RowHashesByFile& row_ha
   if (request.base) {
     snapshot.source_hashes = request.base->source_hashes;
     snapshot.source_dates = request.base->source_dates;
-    for (const auto& [hash, ranges] : snapshot.source_dates) {
+    for (auto& [hash, ranges] : snapshot.source_dates) {
       if (MayCorrectDates(request, ranges)) {
         snapshot.source_hashes.insert(hash);
       } else if (AreAllDatesReplaced(ranges, request.replaced_dates)) {
         snapshot.source_hashes.erase(hash);
+        std::erase_if(ranges,
+                      [&](const auto& entry) { return !request.replaced_dates.contains(entry.first); });
       }
     }
   }

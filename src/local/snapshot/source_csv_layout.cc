@@ -219,6 +219,9 @@ class LayoutFinder {
     const std::vector<std::string> names = ParseTrimmedFields(block.front(), separator);
     const size_t match_count =
         std::ranges::count_if(names, [&](const std::string& name) { return IsFieldName(name); });
+    const auto is_number_or_date = [](const std::string& name) {
+      return !name.empty() && name.find_first_not_of("0123456789.,-/: ") == std::string::npos;
+    };
     if (match_count == 0) return false;
     std::vector<RowEvidence> rows;
     uint64_t last_line_number = block.front().number;
@@ -229,12 +232,20 @@ class LayoutFinder {
       last_line_number = line.number;
     }
     const bool is_adjacent = last_line_number + 1 == header.number;
-    if (rows.empty() || (!is_adjacent && IsOtherTable(names, header))) return false;
+    if (rows.empty()) return false;
+    // Two exports of one program spell their names alike, and a concatenation adds no blank line.
+    const bool has_same_spelling =
+        std::ranges::find_first_of(names, ParseTrimmedFields(header, layout_.separator)) != names.end();
+    if (std::ranges::max(rows) < RowEvidence::kValidValues && std::ranges::any_of(names, is_number_or_date))
+      return false;
+    if (!has_same_spelling && !is_adjacent)
+      return match_count > 1 && rows.front() >= RowEvidence::kValidValues && !LacksRequiredColumn(names);
     const auto typed_row_count = std::ranges::count(rows, RowEvidence::kTypedValue);
     if (!IsFieldName(names.front()))
       return match_count > 1 && (rows.front() >= RowEvidence::kValidValues || typed_row_count > 0);
     if (match_count > 1)
-      return std::ranges::max(rows) >= (is_adjacent ? RowEvidence::kFieldCount : RowEvidence::kValidValues);
+      return std::ranges::max(rows) >=
+             (is_adjacent && has_same_spelling ? RowEvidence::kFieldCount : RowEvidence::kValidValues);
     return typed_row_count > 1 || (names.size() == 1 && is_adjacent && layout_.column_fields.size() <= 2 &&
                                    std::ranges::max(rows) >= RowEvidence::kValidValues);
   }
@@ -243,13 +254,11 @@ class LayoutFinder {
     return !name.empty() && std::ranges::count(layout_.field_names, NormalizeName(name)) > 0;
   }
 
-  // A report's summary spells its `names` differently from `header`, and lacks a column that each row needs.
-  bool IsOtherTable(const std::vector<std::string>& names, const Line& header) const {
-    return std::ranges::find_first_of(names, ParseTrimmedFields(header, layout_.separator)) == names.end() &&
-           std::ranges::any_of(layout_.column_fields, [&](const auto& entry) {
-             return !table_.columns[entry.first].is_nullable &&
-                    std::ranges::count(names, layout_.field_names[entry.second], NormalizeName) == 0;
-           });
+  bool LacksRequiredColumn(const std::vector<std::string>& names) const {
+    return std::ranges::any_of(layout_.column_fields, [&](const auto& entry) {
+      return !table_.columns[entry.first].is_nullable &&
+             std::ranges::count(names, layout_.field_names[entry.second], NormalizeName) == 0;
+    });
   }
 
   RowEvidence ClassifyRow(const std::vector<std::string>& names,

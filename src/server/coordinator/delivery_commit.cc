@@ -35,6 +35,29 @@ bool MayKeepDate(const CoordinatorContext& context, const LoggedSnapshot& snapsh
   });
 }
 
+// Whether `snapshot`, whose files have `hashes`, lacks a file of a stored one that was once the latest, for
+// `date` or a later date.
+bool HasFullLoadAfterDate(const CoordinatorContext& context, SnapshotReplicas& replicas,
+                          const LoggedSnapshot& snapshot, const std::set<uint64_t>& hashes,
+                          std::string date) {
+  std::vector<LoggedSnapshot> predecessors;
+  context.log.ReadState([&](const LogState& state) {
+    for (const auto& [version, earlier] : state.GetSnapshots()) {
+      if (earlier.log_index >= snapshot.log_index || earlier.owner != snapshot.owner ||
+          earlier.record->table != snapshot.record->table || earlier.record->business_date < date)
+        continue;
+      date = earlier.record->business_date;
+      if (!earlier.is_dropped && !earlier.record->IsPublic() &&
+          earlier.policy_hashes.contains(context.federation.policy_hash))
+        predecessors.push_back(earlier);
+    }
+  });
+  return std::ranges::any_of(predecessors, [&](const LoggedSnapshot& earlier) {
+    return !replicas.GetHealth().lost_snapshot_ids.contains(earlier.record->snapshot_id) &&
+           !std::ranges::includes(hashes, replicas.LoadList(earlier).snapshot.source_hashes);
+  });
+}
+
 // The column of the business date is one whose last value in `correction` is its `date`. Throws UserError if
 // there is one, and `entry` replaces that date in another.
 void CheckReplacedColumn(const TableDefinition& table, const SnapshotImport& entry,
@@ -97,7 +120,8 @@ DeliveryHistory DeliveryCommitter::LoadHistory(const LoggedSnapshot& latest, con
     hashes = replicas_.LoadList(*corrected).snapshot.source_hashes;
   const std::set<uint64_t>& latest_hashes = list.snapshot.source_hashes;
   list.history.keeps_rows = hashes.empty()
-                                ? MayKeepDate(context_, latest, latest_hashes.size(), date)
+                                ? MayKeepDate(context_, latest, latest_hashes.size(), date) &&
+                                      !HasFullLoadAfterDate(context_, replicas_, latest, latest_hashes, date)
                                 : hashes != latest_hashes && std::ranges::includes(latest_hashes, hashes);
   return list.history;
 }

@@ -84,3 +84,9 @@ def case_footer_with_sum_and_average(federation: Federation) -> None:
     check_exact_or_refused(
         federation, "name VARCHAR, amount INTEGER, rate INTEGER", content, "sum(amount)", 75
     )
+
+
+def case_other_export_with_invalid_row_above_blank_line(federation: Federation) -> None:
+    """An export with another spelling and an invalid first row is not skipped as a title."""
+    content = "Name,Amount\nZ,n/a\nY,5\n\nid,name,amount\n1,Bo,5\n"
+    check_exact_or_refused(federation, COLUMNS, content, "count(*)", 3)
