@@ -60,6 +60,11 @@ ExpressionPtr FindEquivalentPeriod(const FilteredLeaf& leaf, const ExpressionPtr
     return IsColumn(operand) || (operand->kind == ExpressionKind::kCast && IsTemporal(operand->type) &&
                                  IsColumn(operand->arguments[0]));
   };
+  const auto is_shifted_day = [&](const ExpressionPtr& operand) {
+    return is_day(operand) ||
+           (operand->type == day->type && IsCallOf(operand, {Function::kAdd, Function::kSubtract}) &&
+            IsColumn(operand->arguments.front()) && GetColumns(operand->arguments.back()).empty());
+  };
   for (const ExpressionPtr& condition : leaf.ListConditions(day->column)) {
     if (!IsCallOf(condition, {Function::kEqual})) continue;
     for (size_t index = 0; index < 2; ++index) {
@@ -70,11 +75,12 @@ ExpressionPtr FindEquivalentPeriod(const FilteredLeaf& leaf, const ExpressionPtr
       if (is_day(other) && resolution.CountResidues() == 1 &&
           resolution.GetSplitAllowance() < kFewValuesBound)
         return function;
-      if (!GetColumns(other).empty() || std::ranges::none_of(function->arguments, is_day)) continue;
+      const auto operand = std::ranges::find_if(function->arguments, is_shifted_day);
+      if (!GetColumns(other).empty() || operand == function->arguments.end()) continue;
       if (resolution.CountResidues() == kMaxDaysPerMonth)
-        return MakeFunction(Function::kLastDay, {day}, day->type);
+        return MakeFunction(Function::kLastDay, {*operand}, day->type);
       if (resolution.CountResidues() == kDaysPerWeek)
-        return MakeFunction(Function::kYearWeek, {day}, kBigintType);
+        return MakeFunction(Function::kYearWeek, {*operand}, kBigintType);
     }
   }
   return nullptr;

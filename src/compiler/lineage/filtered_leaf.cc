@@ -97,9 +97,7 @@ FilteredLeaf TraceLeafRows(const PlanPtr& plan, ColumnId scan_id, const LineageO
         ApplyCondition(leaf, GetExpressions(plan->op).front(), derives_columns);
     } else if (plan->GetIf<Project>() != nullptr ||
                (derives_columns && plan->GetIf<Aggregate>() != nullptr)) {
-      for (const auto& [column, definition] : GetDefinitions(plan)) {
-        if (derives_columns || IsColumn(definition)) DefineColumn(leaf, column, definition);
-      }
+      for (const auto& [column, definition] : GetDefinitions(plan)) DefineColumn(leaf, column, definition);
     } else if (!derives_columns) {
       leaf.definitions.clear();
     } else if (plan->GetIf<Union>() != nullptr) {

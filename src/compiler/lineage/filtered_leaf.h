@@ -23,7 +23,7 @@ struct FilteredLeaf {
 
 // Applies to the leaf `scan_id` the conjuncts in `plan` that read only that leaf.
 FilteredLeaf FilterLeaf(const PlanPtr& plan, ColumnId scan_id);
-// Also defines computed columns and those equated with them, follows them through all operators, and applies
+// Also defines the columns that are equated with the leaf's, follows them through all operators, and applies
 // the windows, limits and subqueries that `options` can evaluate. The rows are those that can reach the
 // outputs of `plan`: an aggregate or a window in it may read others too.
 FilteredLeaf DeriveLeaf(const PlanPtr& plan, ColumnId scan_id, const LineageOptions& options);

@@ -106,10 +106,10 @@ TEST(SingleDaysTest, RefusesFewConsecutiveDaysPerKey) {
 }
 
 TEST(SingleDaysTest, AcceptsSpacedDaysPerKey) {
-  for (const char* condition :
-       {"day = last_day(day)", "day = date_trunc('quarter', day)", "day(day) = 1", "isodow(day) = 5",
-        "day {1} AND day(day) IN (1, 15)", "day IN (DATE '2021-03-31', DATE '2021-06-30', DATE '2021-09-30')",
-        "day BETWEEN DATE '2021-03-01' AND DATE '2021-03-02'"}) {
+  for (const char* condition : {"day = last_day(day)", "day = date_trunc('quarter', day)", "day(day) = 1",
+                                "day(day + 1) = 1", "isodow(day) = 5", "day {1} AND day(day) IN (1, 15)",
+                                "day IN (DATE '2021-03-31', DATE '2021-06-30', DATE '2021-09-30')",
+                                "day BETWEEN DATE '2021-03-01' AND DATE '2021-03-02'"}) {
     const std::string clauses = std::string("JOIN {0} ON opened <= day WHERE ") + condition;
     ExpectVerdictOnAllCalendars(false, {{"customer, day, y, m", clauses.c_str()}});
   }
@@ -142,6 +142,15 @@ TEST(SingleDaysTest, AcceptsTotalsOfDailyRowsPerKeyAndMonthEndBalances) {
         "WHERE day = last_day(day) GROUP BY day",
         calendar)));
   }
+}
+
+TEST(SingleDaysTest, ASeriesCountsAfterConditionsOnItsComputedDays) {
+  const std::string sql =
+      "SELECT day, sum(greatest(amount - 10 * (day - opened), 0)) FROM loans JOIN (SELECT DATE '2021-01-01' "
+      "+ "
+      "range::INTEGER AS day FROM range(1461)) ON opened <= day WHERE day {} last_day(day) GROUP BY day";
+  EXPECT_FALSE(IsRefusedAsRowLevel(fmt::format(fmt::runtime(sql), "=")));
+  EXPECT_TRUE(IsRefusedAsRowLevel(fmt::format(fmt::runtime(sql), "<")));
 }
 
 }  // namespace
