@@ -198,17 +198,20 @@ void CopyPolicy(Federation policy, const fs::path& directory) {
   std::string addresses;  // the hash omits them
   for (const auto& [name, organization] : policy.organizations)
     addresses += organization.coordinator_address + '\n';
+  const fs::path earlier_release_marker = marker.parent_path() / "earlier_release";
+  if (!fs::exists(marker.parent_path()) && fs::exists(path)) WriteFileAtomically(earlier_release_marker, "");
+  const bool has_unknown_copies = fs::exists(earlier_release_marker);
   // The marker holds each list of addresses that was copied. An earlier release wrote no markers.
   const std::string separator = "--\n";
   const std::string copied_lists = fs::exists(marker) ? ReadFile(marker) + separator : "";
   const bool is_listed =
       (separator + copied_lists).find(separator + addresses + separator) != std::string::npos;
-  const bool is_repeated = is_listed || !fs::exists(marker.parent_path());
+  const bool is_repeated = is_listed || has_unknown_copies;
   bool needs_write = true;
   if (fs::exists(path)) {
     const Federation existing = LoadFederation(path);
     needs_write = existing.policy_hash != policy.policy_hash;
-    if (needs_write && (fs::exists(marker) || !fs::exists(marker.parent_path()))) {
+    if (needs_write && (fs::exists(marker) || has_unknown_copies)) {
       std::cerr << fmt::format(
           "warning: kept {}, whose policy differs from --policy; to replace it, delete it first\n",
           path.string());

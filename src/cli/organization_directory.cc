@@ -104,6 +104,11 @@ void WriteFederationFile(const Federation& federation, const fs::path& directory
   document.insert_or_assign("schema", "schema.sql");
   std::ostringstream text;
   text << document << '\n';
+  // A multi-line string loses its leading line break, which only an escape keeps.
+  if (toml::parse(text.view()) != document) {
+    text.str("");
+    text << toml::toml_formatter(document, toml::format_flags::allow_unicode_strings) << '\n';
+  }
   WriteFileAtomically(directory / "schema.sql", federation.schema_sql);
   WriteFileAtomically(directory / kFederationFileName, text.view());
 }

@@ -45,7 +45,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BatchRecord, batch_id, request_h
                                                 hash_seed, versions, queries, plan_hash, business_date,
                                                 absent_owners, fingerprint_seed, sort_divisor,
                                                 partition_divisor, size_index, disk_percent, rerun_of,
-                                                rerun_queries, is_partitioned, unaffected_queries)
+                                                rerun_queries, is_partitioned, unaffected_queries,
+                                                index_builders)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BatchAliasRecord, batch_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PublishedSize, statistic_id, tables, bound)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SizeRecord, versions, sizes, base_index)

@@ -173,6 +173,7 @@ struct BatchRecord {
   // neither their answers nor what their plans may disclose. Each organization checks this claim before it
   // runs the batch.
   std::set<size_t> unaffected_queries;
+  std::set<std::string> index_builders;  // of the plan's hybrid indexes; affects only the order of batches
 };
 
 // The author has repeated another organization's batch, which is from now on the author's batch of that ID.

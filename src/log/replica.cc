@@ -11,15 +11,23 @@
 namespace tercet {
 namespace {
 
-// If `statement` is a vote, adds the CA of each joining organization for which `trust_stores` pin another.
+// If `statement` is a vote, adds the CAs of each joining organization for which `trust_stores` pin another.
 void AddVotedAuthorities(const Statement& statement, std::vector<TrustStore>& trust_stores) {
   const Record record = ParseRecord(statement.text);
   const auto* vote = std::get_if<PolicyRecord>(&record);
   if (vote == nullptr) return;
   VerifyStatement(statement, trust_stores);
   for (const auto& [name, organization] : vote->document.organizations) {
-    if (!vote->voters.contains(name) && trust_stores.front().GetCaCertificates().contains(name))
-      trust_stores.emplace_back(std::map<std::string, std::string>{{name, organization.ca_certificate}});
+    if (vote->voters.contains(name) || !trust_stores.front().GetCaCertificates().contains(name)) continue;
+    std::vector<std::string> certificates = organization.retired_ca_certificates;
+    certificates.push_back(organization.ca_certificate);
+    for (const std::string& certificate : certificates) {
+      try {
+        trust_stores.emplace_back(std::map<std::string, std::string>{{name, certificate}});
+      } catch (const UserError&) {
+        continue;  // earlier releases did not validate the retired ones
+      }
+    }
   }
 }
 
@@ -66,7 +74,18 @@ std::string LogReplica::AppendEntries(const AppendRequest& request) {
   if (completes_reconciliation) metadata.synced_epoch = request.epoch;
   const bool is_heartbeat =
       !completes_reconciliation && request.entries.empty() && last == store_.GetLastPosition();
-  if (!is_heartbeat) MergeEntries(request.previous, request.entries, completes_reconciliation, metadata);
+  if (deferred_entries_.empty() || deferred_entries_.back().position != request.previous) {
+    deferred_entries_.clear();
+    deferred_previous_ = request.previous;
+  }
+  std::vector<LogEntry> entries = std::exchange(deferred_entries_, {});
+  entries.insert(entries.end(), request.entries.begin(), request.entries.end());
+  try {
+    if (!is_heartbeat) MergeEntries(deferred_previous_, entries, completes_reconciliation, metadata);
+  } catch (const UserError&) {
+    if (request.is_complete) throw;
+    deferred_entries_ = std::move(entries);
+  }
   if (!request.is_complete) return {};
   has_reconciled_ = true;
   return SignPosition(context_.identity, request.epoch, last);
@@ -118,7 +137,7 @@ void LogReplica::MergeEntries(const LogPosition& previous, std::span<const LogEn
 }
 
 // A node with an empty disk has only its federation file. If an organization has left and joined again since,
-// its later CA is the one that this organization has voted for.
+// its CAs are those in this organization's vote, which follows the entries of the earlier ones.
 void LogReplica::VerifyEntries(uint64_t previous_index, std::span<const LogEntry> entries) const {
   const auto scan_entries = [&](std::span<const LogEntry> earlier_entries) {
     for (const LogEntry& entry : earlier_entries) {
@@ -137,7 +156,8 @@ void LogReplica::VerifyEntries(uint64_t previous_index, std::span<const LogEntry
         last_index = scanned_index_;
         scan_entries(store_.ReadEntries(scanned_index_ + 1, previous_index));
       }
-      scan_entries(entries.first(index));
+      scan_entries(entries);
+      scanned_index_ = previous_index;  // `entries` may never be stored
       VerifyLoggedStatement(entries[index].statement, trust_stores_);
     }
   }

@@ -54,6 +54,10 @@ class LogReplica {
   // The configured CAs, and those of this organization's own votes up to the entry `scanned_index_`.
   mutable std::vector<TrustStore> trust_stores_ = context_.trust_stores;
   mutable uint64_t scanned_index_ = 0;
+  // The parts of an incomplete append from the first one with an unknown CA on. A later part may name that
+  // CA.
+  std::vector<LogEntry> deferred_entries_;
+  LogPosition deferred_previous_;
 };
 
 }  // namespace tercet

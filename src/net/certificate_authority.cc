@@ -12,6 +12,7 @@ namespace tercet {
 namespace {
 
 constexpr int kValidityDays = 3650;
+constexpr int kAuthorityValidityDays = 3 * kValidityDays;  // outlasts two renewals of the certificates
 constexpr int kClockSkewDays = 1;
 
 KeyPtr GenerateKey() {
@@ -20,14 +21,14 @@ KeyPtr GenerateKey() {
   return key;
 }
 
-CertificatePtr CreateUnsignedCertificate(EVP_PKEY& key) {
+CertificatePtr CreateUnsignedCertificate(EVP_PKEY& key, int validity_days = kValidityDays) {
   CertificatePtr certificate(X509_new());
   uint64_t serial_number = 0;
   FillRandomBytes(std::as_writable_bytes(std::span(&serial_number, 1)));
   CheckOpenSsl(certificate && X509_set_version(certificate.get(), X509_VERSION_3) &&
                    ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate.get()), serial_number) &&
                    X509_time_adj_ex(X509_getm_notBefore(certificate.get()), -kClockSkewDays, 0, nullptr) &&
-                   X509_time_adj_ex(X509_getm_notAfter(certificate.get()), kValidityDays, 0, nullptr) &&
+                   X509_time_adj_ex(X509_getm_notAfter(certificate.get()), validity_days, 0, nullptr) &&
                    X509_set_pubkey(certificate.get(), &key),
                "creating a certificate");
   return certificate;
@@ -66,7 +67,7 @@ void SignCertificate(X509& certificate, X509& issuer, EVP_PKEY& issuer_key) {
 
 Credentials CreateCertificateAuthority(const std::string& organization) {
   const KeyPtr key = GenerateKey();
-  const CertificatePtr certificate = CreateUnsignedCertificate(*key);
+  const CertificatePtr certificate = CreateUnsignedCertificate(*key, kAuthorityValidityDays);
   AddSubjectAttribute(*certificate, NID_organizationName, organization);
   AddSubjectAttribute(*certificate, NID_commonName, "Tercet CA");
   AddExtension(*certificate, NID_basic_constraints, "critical,CA:TRUE,pathlen:0");

@@ -49,7 +49,7 @@ class RuntimeCoordinator::Implementation {
                                                    federation_.network);
     const auto lock = LockForChange();
     if (leader_) leader_->AddBatch(spec.batch_id, graph);
-    party_links_.AddBatch(spec.batch_id, graph->GetPlan());
+    party_links_.AddBatch(spec.batch_id, graph);
     batches_.AddBatch(std::move(spec), std::move(graph));
   }
 
@@ -161,7 +161,8 @@ class RuntimeCoordinator::Implementation {
     for (LiveWorker& worker : std::views::values(workers)) worker.AddUnreservedMemory();
 
     report_publisher_->PublishState(std::make_shared<const OrganizationReport>(party_links_.WithdrawIfCutOff(
-        batches_.AssignRuns(schedule_.GetState(), workers_.ListSilentWorkers(), workers, now))));
+        batches_.AssignRuns(schedule_.GetState(), workers_.ListSilentWorkers(), workers, now),
+        schedule_.GetState())));
     // Otherwise one job's later tasks delay another's source tasks at a slow worker, for which all others
     // then wait.
     for (StandaloneJob& job : std::views::values(local_jobs_)) job.StartSourceTasks(workers, now);

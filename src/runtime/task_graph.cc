@@ -54,6 +54,16 @@ TaskGraph::TaskGraph(std::shared_ptr<const BatchPlan> plan, std::array<std::stri
   AddOutputs();
   // A repair holds a checkpoint and its components.
   for (StageNode& node : stages_) node.memory_bytes = std::max(node.memory_bytes, 2 * node.checkpoint_bytes);
+  constexpr double kMaxWastedSeconds = 10;
+  constexpr double kMaxWastedFraction = 0.1;
+  double mean_link_bytes = 0;
+  for (const StageNode& node : stages_)
+    mean_link_bytes +=
+        static_cast<double>(node.task_count * node.task_link_bytes) / (kPartyCount * (kPartyCount - 1));
+  const double link_bytes_per_second = static_cast<double>(network_.bandwidth_mbit) * 1e6 / 8;
+  for (StageNode& node : stages_)
+    node.max_unfinished_link_bytes =
+        kMaxWastedSeconds * link_bytes_per_second + kMaxWastedFraction * mean_link_bytes;
 }
 
 void TaskGraph::AddSupplies(size_t stage) {

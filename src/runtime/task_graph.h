@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <limits>
 #include <map>
 #include <memory>
 #include <set>
@@ -75,6 +76,8 @@ struct StageNode {
   uint64_t memory_bytes = 0;        // of one task at one party, with its inputs
   uint64_t task_link_bytes = 0;   // of one task among the computing parties, with the inputs that they supply
   uint64_t checkpoint_bytes = 0;  // estimated
+  // The traffic on one link that a crash may waste: a fixed time's, and a part of the batch's.
+  double max_unfinished_link_bytes = std::numeric_limits<double>::infinity();
 };
 
 // Where a query's output shares are.

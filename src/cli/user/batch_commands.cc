@@ -152,7 +152,10 @@ void RunBatch(const BatchOptions& options) {
   try {
     status = SubmitOwnBatch(*client, options, batch_id);
   } catch (const std::runtime_error&) {
-    RemoveStaleAnswers(batch_id, options.query_paths, options.answers);
+    // As in WriteBatchAnswers.
+    const bool is_own = batch_id.ends_with("@" + client->GetOrganization());
+    RemoveStaleAnswers(is_own ? batch_id.substr(0, batch_id.find('@')) : batch_id, options.query_paths,
+                       options.answers);
     throw;
   }
   std::cerr << FormatWarnings(status);

@@ -15,6 +15,8 @@ constexpr double kLaterRunWeight = 0.75;
 // computes.
 // The half keeps a sum of capped loads from tying with the full load.
 constexpr double kMinFullRunCount = 96.5;
+// Slower links are full with proportionally fewer runs.
+constexpr uint64_t kFastLinkMbit = 1000;
 // From a party's offer to the run's first round under load, when suppliers serve many runs.
 constexpr double kAdmissionRoundCount = 25;
 
@@ -57,6 +59,17 @@ LinkLoadProfile::LinkLoadProfile(const Stage& stage, const StageNode& node, cons
   const double max_load =
       kFullLoadFactor * static_cast<double>(network.GetBytesPerRound()) / kMinFullRunCount;
   for (double& load : total_loads_) load = std::min(load / mean_round_count, max_load);
+  if (network.bandwidth_mbit >= kFastLinkMbit) return;
+  // A run whose bytes are sent still has light rounds, which further runs delay, and a crash wastes all of
+  // it.
+  const double affordable_run_count =
+      node.max_unfinished_link_bytes /
+      (static_cast<double>(node.task_link_bytes) * std::ranges::max(link_fractions_));
+  const double min_load =
+      kFullLoadFactor * static_cast<double>(network.GetBytesPerRound()) /
+      std::max(affordable_run_count,
+               kMinFullRunCount * static_cast<double>(network.bandwidth_mbit) / kFastLinkMbit);
+  for (double& load : total_loads_) load = std::max(load, min_load);
 }
 
 LinkLoad LinkLoadProfile::GetLoad(uint64_t round) const {

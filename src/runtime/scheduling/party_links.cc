@@ -24,24 +24,28 @@ PartyLinks::PartyLinks(Transport& transport, const Federation& federation, Runti
   }
 }
 
-void PartyLinks::AddBatch(const std::string& batch_id, const BatchPlan& plan) {
-  std::set<std::string>& receivers = receivers_[batch_id] = other_parties_;
-  for (const HybridIndex& index : plan.hybrid_indexes) {
-    for (const HybridIndex::Part& part : index.parts) {
-      if (plan.layouts[part.layout].owner == organization_) receivers.insert(index.organization);
-    }
-  }
-}
-
-OrganizationReport PartyLinks::WithdrawIfCutOff(OrganizationReport report) {
+OrganizationReport PartyLinks::WithdrawIfCutOff(OrganizationReport report, const Schedule& schedule) {
   for (auto& [batch_id, batch] : report) {
+    const TaskGraph& graph = *graphs_.at(batch_id);
     for (const auto& [name, heartbeat] : heartbeats_) {
-      if (!receivers_.at(batch_id).contains(name)) continue;
+      const auto needs_link = [&](const StageNode& stage) {
+        return other_parties_.contains(name) ||
+               (stage.supplies.contains(organization_) && stage.supplies.contains(name) &&
+                !stage.supplies.at(name).index_chunks.empty());
+      };
+      if (std::ranges::none_of(graph.GetStages(), needs_link)) continue;
       heartbeat->RepeatState();
       if (heartbeat->GetFailureCount() == 0) continue;
-      batch.supplies = {};
-      for (Participation& run : std::views::values(batch.runs)) {
-        if (IsActive(run.state)) run.state = RunState::kFailed;
+      // No run that needs a builder starts while the leader does not hear it either.
+      const auto batch_schedule = schedule.find(batch_id);
+      if (!other_parties_.contains(name) && batch_schedule != schedule.end() &&
+          batch_schedule->second.waiting_for.contains(DescribeSilentCoordinator(name)))
+        continue;
+      for (const auto& [task, supply] : std::exchange(batch.supplies, {})) {
+        if (!needs_link(graph.GetStage(task))) batch.supplies[task] = supply;
+      }
+      for (auto& [task, run] : batch.runs) {
+        if (IsActive(run.state) && needs_link(graph.GetStage(task))) run.state = RunState::kFailed;
       }
       batch.waiting_for.insert(fmt::format("the link from {} to {}", organization_, name));
     }

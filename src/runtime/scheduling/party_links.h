@@ -9,9 +9,9 @@
 #include <string>
 
 #include "catalog/federation.h"
-#include "plan/batch_plan.h"
 #include "runtime/records.h"
 #include "runtime/support/state_replication.h"
+#include "runtime/task_graph.h"
 
 namespace tercet {
 
@@ -21,18 +21,21 @@ class PartyLinks {
   // Except at the leader, registers the handler of the heartbeats, which are empty reports.
   PartyLinks(Transport& transport, const Federation& federation, RuntimeTimeouts timeouts);
 
-  void AddBatch(const std::string& batch_id, const BatchPlan& plan);
-  void RemoveBatch(const std::string& batch_id) { receivers_.erase(batch_id); }
+  void AddBatch(const std::string& batch_id, std::shared_ptr<const TaskGraph> graph) {
+    graphs_[batch_id] = std::move(graph);
+  }
+  void RemoveBatch(const std::string& batch_id) { graphs_.erase(batch_id); }
 
-  // Sends heartbeats for the batches of `report`. While one fails, its batches offer no supplies, and show
-  // their active runs as failed. It is `report` itself at a computing party, without which no batch runs.
-  OrganizationReport WithdrawIfCutOff(OrganizationReport report);
+  // Sends heartbeats for the batches of `report`. While one fails, the tasks that need its link offer no
+  // supplies, and show their active runs as failed. It is `report` itself at a computing party, without which
+  // no batch runs.
+  OrganizationReport WithdrawIfCutOff(OrganizationReport report, const Schedule& schedule);
 
  private:
   const std::string organization_;
   std::set<std::string> other_parties_;  // without the leader
   std::map<std::string, std::shared_ptr<StatePublisher<OrganizationReport>>> heartbeats_;  // by organization
-  std::map<std::string, std::set<std::string>> receivers_;  // of this organization's data, by batch ID
+  std::map<std::string, std::shared_ptr<const TaskGraph>> graphs_;                         // by batch ID
 };
 
 }  // namespace tercet

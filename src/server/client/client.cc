@@ -9,6 +9,7 @@
 
 #include "common/crypto.h"
 #include "common/files.h"
+#include "common/threads.h"
 #include "server/api/request_validation.h"
 #include "server/api/table_layout.h"
 #include "server/api/user_protocol.h"
@@ -20,6 +21,7 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 constexpr std::chrono::milliseconds kRetryInterval{50};
+constexpr std::chrono::milliseconds kProbeInterval{250};
 constexpr std::chrono::milliseconds kStatusTimeout{2000};
 // Long enough for the coordinator to give up first, and to name what it was waiting for.
 constexpr std::chrono::milliseconds kMinCallTimeout{8000};
@@ -89,13 +91,32 @@ struct Client::State {
         Clock::now() + timeout);
   }
 
+  // For a request that compiles queries, which takes as long as they need. `timeout` applies only while the
+  // coordinator or the log is unavailable.
+  template <typename RequestBody, typename ResponseBody>
+  ResponseBody CallCompiler(const Method<RequestBody, ResponseBody>& method,
+                            const std::type_identity_t<RequestBody>& request) {
+    ResponseBody response{};
+    const auto call_method = [&](const CallOptions& options) {
+      response = CallMethod(transport, coordinator, method, request, options);
+    };
+    const auto probe_coordinator = [&](const CallOptions& options) {
+      if (SleepFor(kProbeInterval, options.stop_token))
+        CallMethod(transport, coordinator, kListLiveWorkers, nullptr, options);
+    };
+    RetryCall(
+        [&] { CallWhileResponsive(call_method, probe_coordinator, std::max(timeout, kMinCallTimeout)); },
+        Clock::now() + timeout);
+    return response;
+  }
+
   // Follows the policies that are adopted while the command runs.
   std::pair<Federation, CatalogContent> LoadCatalog(const SnapshotVersions& versions,
                                                     const std::vector<QueryText>& queries) {
     while (true) {
       const Federation& policy = GetFederation();
       try {
-        return {policy, CallCoordinator(kGetCatalog, {policy.policy_hash, versions, queries})};
+        return {policy, CallCompiler(kGetCatalog, {policy.policy_hash, versions, queries})};
       } catch (const UserError&) {
         if (!FollowPolicyChange()) throw;
       }
@@ -215,7 +236,7 @@ Catalog Client::GetCatalog(const SnapshotVersions& versions, const std::vector<Q
 std::vector<ApprovalReport> Client::Approve(const ApprovalRequest& request, Clock::time_point start_time) {
   ApprovalRequest ordered_request = request;
   ordered_request.order = state_->StartDecision(start_time);
-  std::vector<ApprovalReport> reports = state_->CallCoordinator(kApprove, ordered_request);
+  std::vector<ApprovalReport> reports = state_->CallCompiler(kApprove, ordered_request);
   std::vector<QueryText> queries = request.queries;
   for (size_t index = 0; index < reports.size(); ++index) {
     if (reports[index].refusal || !reports[index].is_required) queries.at(index).sql.clear();
@@ -240,13 +261,13 @@ std::vector<std::string> Client::Revoke(const std::vector<QueryText>& queries, c
 std::vector<ApprovalInfo> Client::ListApprovals() { return state_->CallCoordinator(kListApprovals, nullptr); }
 
 std::vector<std::string> Client::ListMissingInputs(const BatchRequest& request) {
-  return state_->CallCoordinator(kListMissingInputs, request);
+  return state_->CallCompiler(kListMissingInputs, request);
 }
 
 BatchStatus Client::Submit(const BatchRequest& request) {
   while (true) {
     try {
-      return state_->CallCoordinator(kSubmit, request);
+      return state_->CallCompiler(kSubmit, request);
     } catch (const EnvironmentError& error) {
       // The coordinator limits this wait.
       if (std::string_view(error.what()).find(kSizeBoundWaitMessage) != std::string_view::npos) {

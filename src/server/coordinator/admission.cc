@@ -90,6 +90,8 @@ bool PlanQueries(const CoordinatorContext& context, BatchRecord& batch) {
   if (planned_queries.empty()) return true;
   const std::shared_ptr<const BatchPlan> plan = CompileWithFederation(context, batch);
   batch.plan_hash = plan->hash;
+  batch.index_builders.clear();
+  for (const HybridIndex& index : plan->hybrid_indexes) batch.index_builders.insert(index.organization);
   batch.is_partitioned =
       !plan->owner_groupings.empty() ||
       std::ranges::any_of(plan->program.stages, [](const Stage& stage) { return stage.partition_count > 1; });

@@ -281,9 +281,19 @@ std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context,
 
 std::vector<std::string> RevokeQueries(const CoordinatorContext& context, const RevocationRequest& request) {
   if (request.ids.empty() || !request.queries.empty()) ValidateQueries(request.queries);
-  RevocationRecord record{.recipient = ResolveRecipient(context.federation, request.recipient),
-                          .base_index = request.order.base_index,
-                          .start_nanoseconds = request.order.start_nanoseconds};
+  // An approval outlasts its recipient's role, and would apply again on its return.
+  const bool is_listed = !ListRecipientApprovals(context, request.recipient).empty();
+  // Whether an earlier attempt of this command found and withdrew the approvals.
+  const auto has_withdrawn = [&] {
+    return context.log.ReadState([&](const LogState& state) {
+      return state.GetApprovals().HasWithdrawn(context.organization, request.order);
+    });
+  };
+  if (has_withdrawn()) return {};
+  RevocationRecord record{
+      .recipient = is_listed ? request.recipient : ResolveRecipient(context.federation, request.recipient),
+      .base_index = request.order.base_index,
+      .start_nanoseconds = request.order.start_nanoseconds};
   const std::vector<ApprovalInfo> infos = ListRecipientApprovals(context, record.recipient);
   CheckCommandOrder(context, request.order);
   std::vector<std::string> unapproved_names;
@@ -308,11 +318,7 @@ std::vector<std::string> RevokeQueries(const CoordinatorContext& context, const 
     // An interrupted `approve` of that query may still arrive.
     if (id.size() == kQueryIdPrefixLength) record.sql_hashes.push_back(id);
   }
-  // An earlier attempt of this command found and withdrew the approvals.
-  if (context.log.ReadState([&](const LogState& state) {
-        return state.GetApprovals().HasWithdrawn(context.organization, request.order);
-      }))
-    return {};
+  if (has_withdrawn()) return {};
   if (!record.sql_hashes.empty()) context.log.CommitRecord(record, kLogTimeout);
   return unapproved_names;
 }

@@ -178,17 +178,28 @@ void BatchExecutor::UpdateBatch(const LoggedBatch& batch) {
 
 void BatchExecutor::FailQueriesOfLostSnapshots(const LoggedBatch& batch) {
   std::set<std::string> lost_ids = replicas_.GetHealth().lost_snapshot_ids;
-  if (lost_ids.empty() ||
-      std::ranges::none_of(
-          ListOwnSnapshots(context_, *batch.record, batch.ListQueries(QueryOutcome::Kind::kPending)),
-          [&](const auto& entry) { return lost_ids.contains(entry.second); }))
+  if (lost_ids.empty()) return;
+  // A query also waits for the tables of those with which it shares a task.
+  const std::vector<size_t> planned_queries = ListPlannedQueries(*batch.record);
+  const BatchProgress progress = GetProgress(batch.record->batch_id);
+  std::set<size_t> blocked_queries;
+  for (const size_t index : progress.queries_without_segments)
+    blocked_queries.insert(planned_queries.at(index));
+  const auto find_lost_table = [&](size_t query) -> std::optional<std::string> {
+    for (const auto& [table, snapshot_id] :
+         ListOwnSnapshots(context_, *batch.record,
+                          blocked_queries.contains(query) ? planned_queries : std::vector{query})) {
+      if (lost_ids.contains(snapshot_id)) return table;
+    }
+    return std::nullopt;
+  };
+  if (std::ranges::none_of(batch.ListQueries(QueryOutcome::Kind::kPending),
+                           [&](size_t query) { return find_lost_table(query).has_value(); }))
     return;
   lost_ids = replicas_.ConfirmLosses();
   std::map<std::string, std::vector<size_t>> queries_by_table;
   for (const size_t query : batch.ListQueries(QueryOutcome::Kind::kPending)) {
-    for (const auto& [table, snapshot_id] : ListOwnSnapshots(context_, *batch.record, {query})) {
-      if (lost_ids.contains(snapshot_id)) queries_by_table[table].push_back(query);
-    }
+    if (const auto table = find_lost_table(query)) queries_by_table[*table].push_back(query);
   }
   for (const auto& [table, queries] : queries_by_table) {
     const std::map<std::string, uint64_t>& parts = batch.record->versions.at(table);

@@ -14,11 +14,12 @@ static_assert(kMaxTotalLargeBatchCount + kMaxTotalSmallBatchCount <= kMaxActiveB
 constexpr uint64_t kMaxSmallSharedRows = 1'000'000;
 // 100 percent are 3/4 of the free disk space, so 130 still fit.
 constexpr uint64_t kReserveDiskPercent = 30;
+constexpr size_t kReserveSlotCount = 8;
 
 // What a batch needs besides the computing parties.
 struct BatchNeeds {
   std::string policy_hash;
-  std::set<std::string> owners;
+  std::set<std::string> owners;  // with the publishers and index builders
   bool is_small = false;
   uint64_t disk_percent = 0;
 
@@ -30,7 +31,8 @@ struct BatchNeeds {
 
 BatchNeeds GetNeeds(const BatchRecord& batch, const Federation& federation,
                     const std::set<uint64_t>& large_public_versions) {
-  BatchNeeds needs{.policy_hash = batch.policy_hash, .disk_percent = batch.disk_percent};
+  BatchNeeds needs{
+      .policy_hash = batch.policy_hash, .owners = batch.index_builders, .disk_percent = batch.disk_percent};
   uint64_t shared_rows = 0;
   for (const BatchQuery& query : batch.queries) {
     if (query.refusal) continue;
@@ -47,6 +49,20 @@ BatchNeeds GetNeeds(const BatchRecord& batch, const Federation& federation,
   for (const std::string& party : federation.computing_parties) needs.owners.erase(party);
   needs.is_small = batch.queries.size() <= kMaxSmallQueryCount && shared_rows <= kMaxSmallSharedRows;
   return needs;
+}
+
+// The last slots are for batches that lack an owner which all running ones need, since that may be absent.
+bool HasSlot(const std::vector<BatchNeeds>& running, const BatchNeeds& needs) {
+  const size_t max_count = needs.is_small ? kMaxTotalSmallBatchCount : kMaxTotalLargeBatchCount;
+  size_t count = 0;
+  std::set<std::string> common_owners;
+  for (const BatchNeeds& earlier : running) {
+    if (earlier.is_small != needs.is_small) continue;
+    if (++count == 1) common_owners = earlier.owners;
+    std::erase_if(common_owners, [&](const std::string& owner) { return !earlier.owners.contains(owner); });
+  }
+  const bool has_common_owners = !common_owners.empty() && std::ranges::includes(needs.owners, common_owners);
+  return count + (has_common_owners ? kReserveSlotCount : 0) < max_count;
 }
 
 }  // namespace
@@ -76,7 +92,6 @@ std::vector<size_t> ListQueuePositions(const std::vector<const BatchRecord*>& ba
     const size_t blocking_count = std::ranges::count_if(running, [&](const BatchNeeds& earlier) {
       return earlier.is_small == needs.is_small && needs.Includes(earlier);
     });
-    const size_t total_count = std::ranges::count(running, needs.is_small, &BatchNeeds::is_small);
     disk_percent += batch->disk_percent;
     if (batch->disk_percent > 0) disk_users.push_back(needs);
     uint64_t related_percent = 0;
@@ -87,9 +102,8 @@ std::vector<size_t> ListQueuePositions(const std::vector<const BatchRecord*>& ba
         (related_percent <= 100 && reserve_percent + batch->disk_percent <= kReserveDiskPercent);
     if (needs_reserve && has_disk_space) reserve_percent += batch->disk_percent;
     const bool is_below_count_limits =
-        needs.is_small
-            ? blocking_count < kMaxRunningSmallBatchCount && total_count < kMaxTotalSmallBatchCount
-            : blocking_count < kMaxRunningLargeBatchCount && total_count < kMaxTotalLargeBatchCount;
+        blocking_count < (needs.is_small ? kMaxRunningSmallBatchCount : kMaxRunningLargeBatchCount) &&
+        HasSlot(running, needs);
     const bool can_run = has_disk_space && is_below_count_limits;
     positions.push_back(can_run ? 0 : positions.size());
     if (can_run) running.push_back(std::move(needs));

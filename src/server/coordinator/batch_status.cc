@@ -164,7 +164,9 @@ BatchStatus BatchStatusService::CancelQueries(const CancelRequest& request) cons
     if (status.queries[query].state == QueryState::kRunning || has_recipient_left)
       record.queries.push_back(query);
   }
-  if (!status.IsFinished() || has_recipient_left) context_.log.CommitRecord(record, kLogTimeout);
+  const auto awaits_receipt = [&](size_t query) { return batch.AwaitsReceipt(query); };
+  if (!status.IsFinished() || has_recipient_left || std::ranges::any_of(record.queries, awaits_receipt))
+    context_.log.CommitRecord(record, kLogTimeout);
   return GetStatus({status.GetExactId(), /*is_long_poll=*/request.query_names.empty()});
 }
 

@@ -251,6 +251,8 @@ PolicyRecord PolicyService::MakeRecord(const PolicyDocument& document) const {
       continue;
     }
     std::ignore = TrustStore(std::map<std::string, std::string>{{name, organization.ca_certificate}});
+    for (const std::string& certificate : organization.retired_ca_certificates)
+      std::ignore = TrustStore(std::map<std::string, std::string>{{name, certificate}});
     if (organization.coordinator_address.empty())
       throw UserError(fmt::format("organizations.{}.address is missing", name));
     // Each voter adds the CAs under which it knew a returning organization, so they are no part of the ID.
@@ -338,6 +340,21 @@ std::optional<std::string> PolicyService::FindAdoptedId(const PolicyVote& vote) 
         ListSelectedPolicies(changes, context_.organization, source_, running_).back()->policy_hash !=
             policy_hash)
       return std::nullopt;
+    // The hash omits the addresses and CAs.
+    for (const auto& [name, organization] : vote.document.organizations) {
+      const auto has_same_keys = [&](const PolicyDocument& document) {
+        const auto known = document.organizations.find(name);
+        return known != document.organizations.end() &&
+               known->second.coordinator_address == organization.coordinator_address &&
+               IsSameCertificate(known->second.ca_certificate, organization.ca_certificate);
+      };
+      if (adopted.voters.contains(name) || has_same_keys(adopted.document) || has_same_keys(running_))
+        continue;
+      throw UserError(
+          fmt::format("change {0} was adopted with another address or CA of {1}; to correct that, every "
+                      "organization saves its member file as members/{1}.toml and restarts its nodes",
+                      id, name));
+    }
     return id;
   });
 }
@@ -367,6 +384,7 @@ PolicyChangeInfo PolicyService::VoteForChange(const PolicyVote& vote) const {
     organization.former_addresses = former.former_addresses;
     organization.former_addresses.erase(organization.coordinator_address);
   }
+  std::ignore = MakeRecord(record.document);  // validates the added CAs
   PolicyChangeInfo info = DescribeChange(record);
   if (vote.is_dry_run) return info;
   const auto list_missing_voters = [&] {

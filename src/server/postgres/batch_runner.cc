@@ -98,7 +98,7 @@ BatchRequest BatchRunner::MakeRequest(const std::string& sql) {
 }
 
 PackedRows BatchRunner::RunQuery(const BoundStatement& statement) {
-  if (!IsRecipient()) {
+  if (!IsRecipient() && !FindRepeatedAnswer(statement)) {
     throw PostgresError(
         sqlstate::kInsufficientPrivilege,
         fmt::format("{} may not receive answers; use `tercet submit`", services_.organization));
@@ -132,6 +132,22 @@ std::string BatchRunner::GetSubmittedSql(const BoundStatement& statement) {
     spdlog::debug("event=template_not_matched cause={:?}", error.what());  // the execution reports it
   }
   return statement.sql;
+}
+
+std::optional<PackedRows> BatchRunner::FindRepeatedAnswer(const BoundStatement& statement) {
+  if (settings_.GetValue(kBatchIdSetting).empty()) return std::nullopt;
+  try {
+    const BatchStatus status =
+        services_.get_status(settings_.GetValue(kBatchIdSetting), /*is_long_poll=*/false);
+    if (status.submitter != services_.organization || status.queries.at(0).state != QueryState::kReleased)
+      return std::nullopt;
+    // The ID is taken, so this only throws if the content differs.
+    services_.submit_batch(services_.match_approved_query(MakeRequest(statement.sql), statement));
+    return services_.fetch_answer(status.GetExactId(), status.queries[0].name);
+  } catch (const std::runtime_error& error) {
+    spdlog::debug("event=batch_not_repeated cause={:?}", error.what());  // the execution reports it
+    return std::nullopt;
+  }
 }
 
 PackedRows BatchRunner::FetchAnswer(const std::string& batch_id, const std::string& query_name) {

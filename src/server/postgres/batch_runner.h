@@ -22,6 +22,9 @@ class BatchRunner {
   // The text of `statement`, or the approved one that it matches. A template's arguments have their declared
   // types. Does not throw.
   std::string GetSubmittedSql(const BoundStatement& statement);
+  // The released answer of `statement` under kBatchIdSetting, whose columns no later policy changes. Admits
+  // no batch, and does not throw.
+  std::optional<PackedRows> FindRepeatedAnswer(const BoundStatement& statement);
   // Waits for the answer of an earlier batch. An empty `query_name` means its only query. A CancelRequest
   // ends only the wait.
   PackedRows FetchAnswer(const std::string& batch_id, const std::string& query_name);

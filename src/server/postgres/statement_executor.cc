@@ -25,10 +25,12 @@ std::optional<RowSet> StatementExecutor::DescribeStatement(const BoundStatement&
   // Both results are immutable, and reading them has no effect.
   const auto* answer = std::get_if<AnswerStatement>(&statement);
   if (answer != nullptr && !answer->batch_id) return std::nullopt;  // a parameter without a value yet
-  described_rows_ = answer != nullptr ? Execute(*answer).rows : RunLocalQuery(federation_, sql, user_name_);
+  described_rows_ = answer != nullptr ? Execute(*answer).rows : AnswerLocally(bound);
   described_sql_ = sql;
-  if (!described_rows_) return DescribeFederationQuery(federation_, batch_runner_.GetSubmittedSql(bound));
-  return RowSet{described_rows_->column_names, described_rows_->column_types};
+  if (described_rows_) return RowSet{described_rows_->column_names, described_rows_->column_types};
+  if (const auto rows = batch_runner_.FindRepeatedAnswer(bound))
+    return RowSet{rows->column_names, rows->column_types};
+  return DescribeFederationQuery(federation_, batch_runner_.GetSubmittedSql(bound));
 }
 
 std::vector<InferredType> StatementExecutor::InferParameterTypes(const std::string& sql,
@@ -94,9 +96,17 @@ StatementResult StatementExecutor::Execute(const StatusStatement& statement) {
   return {batch_runner_.ListQueries(statement.batch_id)};
 }
 
+std::optional<PackedRows> StatementExecutor::AnswerLocally(const BoundStatement& bound) {
+  try {
+    return RunLocalQuery(federation_, bound.sql, user_name_);
+  } catch (const PostgresError&) {
+    if (!batch_runner_.FindRepeatedAnswer(bound)) throw;
+    return std::nullopt;
+  }
+}
+
 StatementResult StatementExecutor::ExecuteQuery(const BoundStatement& bound) {
-  if (std::optional<PackedRows> rows = RunLocalQuery(federation_, bound.sql, user_name_))
-    return {std::move(rows)};
+  if (std::optional<PackedRows> rows = AnswerLocally(bound)) return {std::move(rows)};
   return {batch_runner_.RunQuery(bound)};
 }
 

@@ -35,6 +35,8 @@ class StatementExecutor : public Executor {
   StatementResult Execute(const ExplainStatement& statement);
   StatementResult Execute(const AnswerStatement& statement);
   StatementResult Execute(const StatusStatement& statement);
+  // std::nullopt if `bound` reads the federation's tables, or did when its batch was accepted.
+  std::optional<PackedRows> AnswerLocally(const BoundStatement& bound);
   StatementResult ExecuteQuery(const BoundStatement& bound);
 
   const Federation& federation_;
