@@ -4,7 +4,7 @@
 
 **Cause.** The test for a short prefix read only the pattern's length and its last character.
 
-**Fix.** The last character must be its only wildcard (`value_selection.cc`).
+**Fix.** The last character must be its only `%` (`value_selection.cc`).
 
 **Tests.** `substring_patterns.*`.
 

@@ -4,7 +4,7 @@
 
 **Cause.** A column counted as dependent on the rule's column only through arguments and inner join keys. The `FILTER` of an inner call, the result of `EXISTS`, and the columns of joined constant rows did not.
 
-**Fix.** They do (`contributor_column.cc`, `AddJoinedColumns`), and so does a key that an outer join or a `WHERE` equates with it. A predicate on them has its contributors counted on each side; other arguments are refused.
+**Fix.** They do (`AddJoinedColumns`), and so does a key that an outer join or a `WHERE` equates with it. A predicate on them has its contributors counted on each side; other arguments are refused.
 
 **Tests.** `rule_with_inner_filter.*`, `CountsTheContributorsThatAJoinSelects`, `RefusesAnArgumentThatAnInnerFilterOrConstantRowsSelect`.
 

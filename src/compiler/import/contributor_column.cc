@@ -74,13 +74,9 @@ ContributorPlan ExtendDefinitions(const PlanPtr& plan, const ContributorPlan& in
   for (const auto& [column, expression] : GetDefinitions(plan))
     TrackDependencies(input, column, expression, result);
   for (const auto& [call, column] : ListCalls(plan)) {
-    if (call.filter) TrackDependencies(input, column.id, call.filter, result);
-    for (const ExpressionPtr& argument : call.arguments) {
-      // A count of identifiers is no identifier, unless a predicate selects among them.
-      if (!IsCount(call) || argument->kind == ExpressionKind::kCase ||
-          Intersects(GetColumns(argument), input.derived_columns))
-        TrackDependencies(input, column.id, argument, result);
-    }
+    if (IsCount(call)) continue;
+    for (const ExpressionPtr& argument : call.arguments)
+      TrackDependencies(input, column.id, argument, result);
     result.constants.erase(column.id);
   }
   auto* aggregate = std::get_if<Aggregate>(&node.op);

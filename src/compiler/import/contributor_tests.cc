@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "compiler/lineage/literals.h"
+#include "plan/column_definitions.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
 
@@ -33,6 +34,12 @@ void CollectOperands(const ExpressionPtr& expression, ColumnSet& operands) {
   if (IsColumn(expression)) operands.insert(expression->column);
   if (expression->type.kind == TypeKind::kBoolean) return;
   for (const ExpressionPtr& argument : expression->arguments) CollectOperands(argument, operands);
+}
+
+bool HasOperandAmong(const ExpressionPtr& expression, const ColumnSet& columns) {
+  ColumnSet operands;
+  CollectOperands(expression, operands);
+  return Intersects(operands, columns);
 }
 
 ExpressionPtr StripNumericCasts(const ExpressionPtr& expression) {
@@ -106,6 +113,7 @@ ContributorTests::ContributorTests(const PlanPtr& aggregate, PlanPtr scan, size_
     grouped_.merge(TraceValue(group));
   FollowEqualities();
   FindSeries();
+  FindContributorValues();
 }
 
 void ContributorTests::TraceNode(const PlanPtr& node) {
@@ -438,35 +446,105 @@ bool ContributorTests::DiffersByContributors(const ContributorTests& other) cons
       [](const ExpressionPtr& left, const ExpressionPtr& right) { return AreEqual(left, right); });
 }
 
-void ContributorTests::AddJoinedColumns(ContributorPlan& rows) const {
-  const auto reads_any = [](const LeafColumns& columns, const LeafColumns& others) {
-    return std::ranges::find_first_of(columns, others) != columns.end();
+void ContributorTests::FindContributorValues() {
+  const auto has_value = [&](const ExpressionPtr& expression) {
+    return HasOperandAmong(expression, contributor_values_);
   };
-  // Constant rows that are tested against an identifier act as a CASE, and so does an IN of chosen rows.
-  std::set<PlanPtr> selecting_leaves;
+  for (const PlanPtr& node : ListNodes(aggregate_->inputs[0])) {
+    for (const PlanColumn& column : node->columns) {
+      const LeafColumns& origins = origins_.at(column.id);
+      if (origins.size() == 1 && origins.begin()->leaf == node && contributors_.contains(*origins.begin()))
+        contributor_values_.insert(column.id);
+    }
+    for (const auto& [column, definition] : ListDefinitions(node)) {
+      if (has_value(definition)) contributor_values_.insert(column);
+    }
+    for (const auto& [call, column] : ListCalls(node)) {
+      if (!IsCount(call) && std::ranges::any_of(call.arguments, has_value))
+        contributor_values_.insert(column.id);
+    }
+  }
+}
+
+bool ContributorTests::SelectsContributors(const ExpressionPtr& expression, const ColumnSet& selected_columns,
+                                           std::set<ExpressionPtr>& visited) const {
+  if (IsColumn(expression)) return selected_columns.contains(expression->column);
+  if (!visited.insert(expression).second) return false;
+  const std::vector<ExpressionPtr>& arguments = expression->arguments;
+  const auto has_value = [&](const ExpressionPtr& argument) {
+    return HasOperandAmong(argument, contributor_values_);
+  };
+  const auto is_column = [](const ExpressionPtr& argument) { return IsColumn(StripLosslessCasts(argument)); };
+  if (expression->type.kind == TypeKind::kBoolean && std::ranges::any_of(arguments, has_value) &&
+      !std::ranges::all_of(arguments, is_column)) {
+    const LeafColumns columns = TraceValue(expression);
+    const bool excludes_placeholders = IsCallOf(expression, {Function::kGreater}) && IsColumn(arguments[0]) &&
+                                       !definitions_.contains(arguments[0]->column) &&
+                                       FindLiteralNumber(arguments[1]) == 0;
+    if (!excludes_placeholders && (columns.empty() || columns.begin()->leaf == columns.rbegin()->leaf))
+      return true;
+  }
+  return std::ranges::any_of(arguments, [&](const ExpressionPtr& argument) {
+    return SelectsContributors(argument, selected_columns, visited);
+  });
+}
+
+ColumnSet ContributorTests::ListSelectedColumns() const {
+  ColumnSet selected;
+  // Constant rows that are tested against an identifier act as a CASE.
   for (const Test& test : tests_) {
     const LeafColumns columns = TraceValue(test.predicate);
+    if (test.is_in_last_call || std::ranges::find_first_of(columns, identifiers_) == columns.end()) continue;
     for (const LeafColumn& column : columns) {
-      if (!test.is_in_last_call && reads_any(columns, identifiers_) &&
-          ListScannedColumns(column.leaf).empty())
-        selecting_leaves.insert(column.leaf);
+      if (ListScannedColumns(column.leaf).empty()) selected.merge(GetColumns(column.leaf));
     }
   }
-  for (const PlanPtr& node : lookups_) {
+  const auto selects_contributors = [&](const ExpressionPtr& expression) {
+    std::set<ExpressionPtr> visited;
+    return SelectsContributors(expression, selected, visited);
+  };
+  std::set<PlanPtr> filtered_nodes;
+  for (const PlanPtr& node : ListNodes(aggregate_->inputs[0])) {
+    for (const auto& [column, definition] : ListDefinitions(node)) {
+      if (selects_contributors(definition)) selected.insert(column);
+    }
+    for (const auto& [call, column] : ListCalls(node)) {
+      if (std::ranges::any_of(GetExpressions(Aggregate{.calls = {call}}), selects_contributors))
+        selected.insert(column.id);
+    }
     const auto* join = node->GetIf<Join>();
-    if (join != nullptr && HasChosenRows(node->inputs[1], federation_) &&
-        reads_any(TraceValue(join->condition), identifiers_))
-      selecting_leaves.insert(node);
-  }
-  for (const PlanColumn& column : aggregate_->inputs[0]->columns) {
-    for (const LeafColumn& origin : origins_.at(column.id)) {
-      const bool is_selecting = selecting_leaves.contains(origin.leaf);
-      if (origin.leaf == scan_ || rows.aliases.contains(column.id) ||
-          (!is_selecting && (!identifiers_.contains(origin) || !HasChosenRows(origin.leaf, federation_))))
-        continue;
-      rows.identifiers.insert(column.id);
-      if (is_selecting || contributors_.contains(origin)) rows.derived_columns.insert(column.id);
+    const bool has_condition = (join != nullptr || node->GetIf<Filter>() != nullptr) &&
+                               selects_contributors(GetExpressions(node->op).front());
+    for (size_t index = 0; index < node->inputs.size(); ++index) {
+      const PlanPtr& input = node->inputs[index];
+      if (!has_condition && !filtered_nodes.contains(input)) continue;
+      filtered_nodes.insert(node);
+      // The result of such a join tells the selected contributors from the others.
+      if (join == nullptr || ancestors_.contains(input)) continue;
+      if (IsNullSupplying(join->type, index)) selected.merge(GetColumns(input));
+      if (join->type == JoinType::kMark && index == 1) selected.insert(node->columns.back().id);
     }
+  }
+  return selected;
+}
+
+void ContributorTests::AddJoinedColumns(ContributorPlan& rows) const {
+  const auto is_chosen_identifier = [&](const LeafColumn& origin) {
+    const auto* join = origin.leaf->GetIf<Join>();
+    if (join == nullptr)
+      return origin.leaf != scan_ && identifiers_.contains(origin) && HasChosenRows(origin.leaf, federation_);
+    const LeafColumns columns = TraceValue(join->condition);
+    return HasChosenRows(origin.leaf->inputs[1], federation_) &&
+           std::ranges::find_first_of(columns, identifiers_) != columns.end();
+  };
+  const ColumnSet selected = ListSelectedColumns();
+  for (const ColumnId column : GetColumns(aggregate_->inputs[0])) {
+    if (rows.aliases.contains(column)) continue;
+    if (!selected.contains(column) && std::ranges::none_of(origins_.at(column), is_chosen_identifier))
+      continue;
+    rows.identifiers.insert(column);
+    if (selected.contains(column) || contributor_values_.contains(column))
+      rows.derived_columns.insert(column);
   }
 }
 

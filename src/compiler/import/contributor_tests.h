@@ -61,6 +61,8 @@ class ContributorTests {
   bool CanRepeatRows(const PlanPtr& leaf) const;
   // Fills `series_`.
   void FindSeries();
+  // Fills `contributor_values_`.
+  void FindContributorValues();
   // Whether the conjuncts `lower` and `upper` confine one value to the range between two columns of a series,
   // and those ranges are disjoint. A table's ranges count as disjoint unless the value is an identifier.
   bool FormsBands(const Test& lower, const Test& upper) const;
@@ -68,6 +70,12 @@ class ContributorTests {
   // Whether `predicate` is IS NOT NULL of a value that a series alone selects from a row, as in UNPIVOT.
   bool TestsUnpivotedValue(const ExpressionPtr& predicate) const;
   bool CanSeparateContributors(const Test& test) const;
+  // Whether `expression` reads `selected_columns`, or applies constants to the rule's column.
+  bool SelectsContributors(const ExpressionPtr& expression, const ColumnSet& selected_columns,
+                           std::set<ExpressionPtr>& visited) const;
+  // The columns below the aggregate whose values can differ for contributors that the query's constants
+  // select.
+  ColumnSet ListSelectedColumns() const;
   // The tests of identifiers against constants, with all columns replaced by one.
   std::vector<ExpressionPtr> ListSelections(bool includes_exclusions) const;
   // The conjuncts that compare a column of the scan with a constant, by column index.
@@ -79,6 +87,7 @@ class ContributorTests {
   std::map<ColumnId, LeafColumns> origins_;
   std::map<ColumnId, ExpressionPtr> definitions_;  // of the computed or renamed columns
   ColumnSet scan_copies_;                          // the columns that equal one of the scan
+  ColumnSet contributor_values_;                   // computed from `contributors_`, outside of predicates
   std::vector<Test> tests_;
   std::vector<ExpressionPtr> calculations_;  // the operations that are no predicates
   std::set<ExpressionPtr> exclusions_;  // the tests of the conjuncts `a <> b`, `a > 0` and `a NOT IN (...)`

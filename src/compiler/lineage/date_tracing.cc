@@ -139,6 +139,16 @@ DateGroups LineageTracer::CollectDateGroups(const PlanPtr& input, const std::vec
   DateGroups result;
   for (const ExpressionPtr& group : groups) {
     Sources operands = TraceDateOperands(input, group);
+    // A label that equals another hidden column, such as the currency of a rate, is judged as that column.
+    std::erase_if(operands, [&](const auto& entry) {
+      const Origin& label = entry.first.origin;
+      const auto is_hidden = [&](const Source& source) { return graph_.IsHidden(source.origin); };
+      const std::set<Source> equals = graph_.AddEqualSources({entry.first}, /*requires_many_values=*/false);
+      return calendar_scans.contains(label.scan_id) &&
+             (std::ranges::any_of(equals, is_hidden) || asof_keys_.contains(label)) &&
+             !equals.contains(date) && !graph_.IsTime(label) &&
+             !links_.ListTestedOrigins(label).contains(date.origin);
+    });
     const auto reads_date = [&](const Source& source) {
       return calendar_scans.contains(source.origin.scan_id) ||
              (copies.contains(source) && graph_.IsTime(source.origin));

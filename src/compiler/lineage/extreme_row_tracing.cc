@@ -4,6 +4,7 @@
 //   NOT EXISTS (... AND later.opened > loans.opened)       no row of the key lies beyond it
 //   lag(id) OVER (PARTITION BY customer ...) IS NULL       it has no predecessor
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 
 #include "compiler/lineage/equalities.h"
@@ -35,6 +36,16 @@ bool HasOneResult(const ExpressionPtr& comparison, size_t index, Function functi
   const bool is_upper_bound = IsCallOf(index == 1 ? comparison : MirrorComparison(comparison),
                                        {Function::kLessEqual, Function::kGreater});
   return function == (is_upper_bound ? Function::kMax : Function::kMin);
+}
+
+// Whether `operand` has a factor, or an offset of a bucket or more.
+bool HasLargeOffset(const ExpressionPtr& operand) {
+  if (IsCallOf(operand, {Function::kMultiply, Function::kDivide})) return true;
+  if (GetColumns(operand).empty())
+    return std::abs(FindLiteralNumber(operand).value_or(kMinDaysPerBucket)) >= kMinDaysPerBucket;
+  return (operand->kind == ExpressionKind::kCast ||
+          IsCallOf(operand, {Function::kAdd, Function::kSubtract})) &&
+         std::ranges::any_of(operand->arguments, HasLargeOffset);
 }
 
 void CollectOrderComparisons(const ExpressionPtr& condition, std::set<ExpressionPtr>& visited,
@@ -166,15 +177,19 @@ std::set<size_t> LineageTracer::ListUnmatchedExtremes(const PlanPtr& plan, const
   CollectOrderComparisons(join.condition, visited, comparisons);
   if (comparisons.empty()) return {};
   const std::set<Source> left_sources = ListExactSources(TraceColumns(plan->inputs[0]));
-  std::map<Source, size_t> comparison_counts;
+  std::map<std::pair<Source, ColumnId>, size_t> comparison_counts;  // by left value and right scan
   for (const ExpressionPtr& comparison : comparisons) {
     const std::set<Source> operands = ListExactSources(TraceValues(comparison->arguments));
     for (const Source& value : operands) {
       const auto is_other_row = [&](const Source& other) {
         return other.origin.column == value.origin.column && !left_sources.contains(other);
       };
-      if (left_sources.contains(value) && CanOrderRows(value) && std::ranges::any_of(operands, is_other_row))
-        comparison_counts[value] += ContainsCallOf(comparison, Function::kAbs) ? 2 : 1;
+      const auto other = std::ranges::find_if(operands, is_other_row);
+      if (!left_sources.contains(value) || !CanOrderRows(value) || other == operands.end()) continue;
+      const bool is_range = ContainsCallOf(comparison, Function::kAbs) ||
+                            (!graph_.IsRowIdentifier(value.origin) &&
+                             std::ranges::any_of(comparison->arguments, HasLargeOffset));
+      comparison_counts[{value, other->origin.scan_id}] += is_range ? 2 : 1;
     }
   }
   Sources partition;
@@ -187,8 +202,14 @@ std::set<size_t> LineageTracer::ListUnmatchedExtremes(const PlanPtr& plan, const
   }
   std::set<size_t> indexes;
   // Two comparisons form a band, which any number of a key's rows can lack a match in.
-  for (const auto& [value, count] : comparison_counts) {
-    if (count == 1) indexes.insert(AddExtremeRows(partition, {value.origin.scan_id}, value.origin.column));
+  for (const auto& [operands, count] : comparison_counts) {
+    if (count != 1) continue;
+    const Origin& value = operands.first.origin;
+    indexes.insert(AddExtremeRows(partition, {value.scan_id}, value.column));
+    for (const Source& source : leaves_.at(operands.second).columns) {
+      if (selectors_.contains(source) || TraceValue(join.condition).contains(source))
+        extreme_rows_.back().required_selectors.insert({kRowValue, {value.scan_id, source.origin.column}});
+    }
   }
   return indexes;
 }
@@ -221,6 +242,12 @@ void LineageTracer::RecordPickedNeighbor(const Window& window, const WindowCall&
   // Only an ASOF join is imported as such a window. Without hidden left rows, it picks chosen rows of each
   // key.
   if (window.is_peer_order_irrelevant) {
+    for (const ExpressionPtr& key : window.partitions) {
+      const std::set<Source> sources = ListExactSources(TraceValue(key));
+      if (std::ranges::none_of(sources, [&](const Source& source) { return graph_.IsHidden(source.origin); }))
+        continue;
+      for (const Source& source : sources) asof_keys_.insert(source.origin);
+    }
     const auto can_order_rows = [&](const Source& source) { return CanOrderRows(source); };
     if (numbering.scans.size() == 1 &&
         std::ranges::any_of(ListExactSources(TraceValue(call.arguments.at(0))), can_order_rows) &&
@@ -257,7 +284,7 @@ bool LineageTracer::GroupsByPartition(const RowNumbering& numbering, const Ident
   for (const Source& source : std::views::keys(scans.group_sources)) {
     if (source.IsDirect()) columns.insert(source.origin.column);
   }
-  return std::ranges::all_of(numbering.partition, is_grouped);
+  return std::ranges::all_of(ListIndependentColumns(numbering), is_grouped);
 }
 
 bool LineageTracer::SelectsExtremeRows(const AggregateCall& call, const IdentifiedScans& scans,
@@ -272,7 +299,8 @@ bool LineageTracer::SelectsExtremeRows(const AggregateCall& call, const Identifi
     InsertAll(indexes, tests.if_false);
   }
   return std::ranges::any_of(indexes, [&](size_t index) {
-    const auto& [numbering, column, is_single_row] = extreme_rows_[index];
+    const auto& [numbering, column, is_single_row, required_selectors] = extreme_rows_[index];
+    if (!std::ranges::includes(std::views::keys(selectors_), required_selectors)) return false;
     return value.column != column &&
            (numbering.tables.contains(value.column.table) ||
             AddLookupScans(numbering.scans).contains(value.scan_id)) &&

@@ -38,16 +38,6 @@ bool ListsValues(const AggregateCall& call) {
 
 bool KeepsVeryFewRows(const PlanPtr& plan) { return BoundLimitedRows(plan) <= kMaxExposedRowCount; }
 
-std::vector<std::pair<ColumnId, ExpressionPtr>> ListDefinitions(const PlanPtr& plan) {
-  std::vector<std::pair<ColumnId, ExpressionPtr>> definitions;
-  if (plan->GetIf<Project>() != nullptr || plan->GetIf<Aggregate>() != nullptr)
-    std::ranges::copy(GetDefinitions(plan), std::back_inserter(definitions));
-  if (plan->GetIf<Union>() == nullptr) return definitions;
-  for (const PlanPtr& input : plan->inputs)
-    std::ranges::copy(MapColumnsByIndex(plan, input), std::back_inserter(definitions));
-  return definitions;
-}
-
 std::set<Source> LineageTracer::TracePlan(const PlanPtr& plan) {
   std::set<Source> grouping;
   const auto* join = plan->GetIf<Join>();

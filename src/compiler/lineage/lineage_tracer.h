@@ -10,6 +10,7 @@
 #include "compiler/lineage/join_links.h"
 #include "compiler/lineage/joined_calendar.h"
 #include "compiler/lineage/source_graph.h"
+#include "plan/column_definitions.h"
 #include "plan/plan_rewriting.h"
 
 namespace tercet::lineage {
@@ -20,9 +21,6 @@ bool ListsValues(const AggregateCall& call);
 bool PicksSameRowInEachFrame(const WindowCall& window_call);
 // Whether a limit leaves `plan` at most kMaxExposedRowCount rows.
 bool KeepsVeryFewRows(const PlanPtr& plan);
-
-// The expression of each column that `plan` defines without a call. A column of a Union has one per input.
-std::vector<std::pair<ColumnId, ExpressionPtr>> ListDefinitions(const PlanPtr& plan);
 
 // The grouping expressions that read one releasable scan.
 struct ScanLabels {
@@ -89,6 +87,9 @@ struct ExtremeRows {
   RowNumbering numbering;
   ColumnReference column;      // whose value in those rows is an ordinary extreme
   bool is_single_row = false;  // of the whole table
+  // An anti join tests these columns in its matching rows. Unless conditions test them in these rows too, any
+  // number of rows can lack a match.
+  std::set<Source> required_selectors;
 };
 
 // The indexes of the ExtremeRows that a value separates from the other rows, by its result in them. A number
@@ -320,6 +321,8 @@ class LineageTracer {
   bool IsLabel(const TracedGroup& group, const RowNumbering& numbering) const;
   // How many values of a threshold the groups can tell apart.
   double CountOperandValues(const RowNumbering& numbering, const IdentifiedScans& scans);
+  // The partition of `numbering`, without the columns that are constant or that a lookup by its keys gives.
+  std::set<Origin> ListIndependentColumns(const RowNumbering& numbering) const;
   PartitionExposure ClassifyPartitions(const RowNumbering& numbering, const IdentifiedScans& scans,
                                        const Sources& call_sources) const;
   // The combinations of the groups that read `number`; with `counts_labels`, also of all labels.
@@ -396,6 +399,7 @@ class LineageTracer {
   std::map<ColumnId, GroupedCall> grouped_calls_;
   std::map<ColumnId, ColumnSet> repeated_calls_;  // of those, the ones that give a column all its row values
   std::set<ColumnId> limited_scans_;              // of which a limit leaves very few rows
+  std::set<Origin> asof_keys_;                    // that an ASOF join equates with a hidden column
   std::vector<ExtremeRows> extreme_rows_;
   std::set<size_t> selected_extreme_rows_;  // by filters and joins
   std::map<ColumnId, ExtremeRowTests> extreme_row_columns_;

@@ -155,16 +155,40 @@ double LineageTracer::CountOperandValues(const RowNumbering& numbering, const Id
   return std::min(row_count, label_count) * own_value_count;
 }
 
+std::set<Origin> LineageTracer::ListIndependentColumns(const RowNumbering& numbering) const {
+  const std::set<ColumnId> lookups =
+      graph_.ListScansWithUniqueKey(numbering.keys, /*requires_many_values=*/false);
+  std::set<Origin> columns = numbering.partition;
+  std::erase_if(columns, [&](const Origin& origin) {
+    return lookups.contains(origin.scan_id) || fixed_sources_.contains({kRowValue, origin});
+  });
+  return columns;
+}
+
 PartitionExposure LineageTracer::ClassifyPartitions(const RowNumbering& numbering,
                                                     const IdentifiedScans& scans,
                                                     const Sources& call_sources) const {
   using enum PartitionExposure;
   if (numbering.keys.empty()) return kCategory;
+  // Two scans that are joined by their table's unique key have equal columns.
+  Sources group_sources = scans.group_sources;
+  const std::set<ColumnId> lookups = AddLookupScans(numbering.scans);
+  Sources equal_sources = scans.group_sources;
+  for (const Source& source :
+       graph_.AddEqualSources(ListExactSources(group_sources), /*requires_many_values=*/false))
+    equal_sources.emplace(source, Resolution(kVarcharType));
+  for (const auto& [source, resolution] : equal_sources) {
+    for (const Origin& origin : numbering.partition) {
+      if (origin.column == source.origin.column && numbering.scans.contains(origin.scan_id) &&
+          lookups.contains(source.origin.scan_id))
+        group_sources[{source.use, origin}].Merge(resolution);
+    }
+  }
   const std::set<Source> grouping =
-      graph_.AddEqualSources(ListExactSources(scans.group_sources), /*requires_many_values=*/false);
+      graph_.AddEqualSources(ListExactSources(group_sources), /*requires_many_values=*/false);
   std::set<Origin> read_origins;
   for (const Source& source : grouping) read_origins.insert(source.origin);
-  for (const Source& source : std::views::keys(scans.group_sources)) {
+  for (const Source& source : std::views::keys(group_sources)) {
     if (source.IsDirect()) read_origins.insert(source.origin);
   }
   const auto has_many_values = [&](const Source& source) {

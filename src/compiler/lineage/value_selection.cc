@@ -55,7 +55,7 @@ bool ValueSelection::RecordComparison(const ExpressionPtr& call, size_t argument
     const std::string pattern = FindLiteralText(call->arguments[1]);
     return !pattern.empty() && pattern.size() <= kMaxPatternLength &&
            (call->function == Function::kStartsWith ||
-            (pattern.ends_with('%') && pattern.find_first_of("%_") == pattern.size() - 1));
+            (pattern.ends_with('%') && pattern.find('%') == pattern.size() - 1));
   }
   if (!IsOrderComparison(call)) return false;
   const ExpressionPtr comparison = argument_index == 0 ? call : MirrorComparison(call);

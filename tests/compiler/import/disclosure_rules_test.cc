@@ -117,6 +117,8 @@ TEST(DisclosureRulesTest, RefusesAnArgumentThatAnInnerFilterOrConstantRowsSelect
   for (const std::string sql :
        {"SELECT sum(x) FROM (SELECT sum(outstanding_amount) FILTER (bank_id <> 1) AS x FROM loans GROUP BY "
         "bank_id)",
+        ("SELECT sum(x) FROM (SELECT count(eur_rate) AS x FROM loans l LEFT JOIN fx_rates r ON l.currency = "
+         "r.currency AND bank_id <> 1 GROUP BY bank_id)"),
         "SELECT sum(x) FROM (SELECT count(*) FILTER (bank_id <> 1) AS x FROM loans GROUP BY bank_id)",
         "SELECT sum(x) FROM (SELECT count(nullif(bank_id, 1)) AS x FROM loans GROUP BY bank_id)",
         "SELECT sum(outstanding_amount * coalesce(k, 1)) FROM loans LEFT JOIN (VALUES (1, 2)) v(b, k) ON "

@@ -35,13 +35,17 @@ TEST(PickedRowsTest, RefusesTheLatestRowPerKeyButNotTheirTotal) {
   for (const char* rows :
        {"loans WHERE id IN (SELECT max(id) FROM loans GROUP BY customer)",
         "loans WHERE id IN (SELECT quantile_disc(id, 0.3) FROM loans GROUP BY customer)",
-        "loans WHERE opened = (SELECT max(opened) {0})", "loans WHERE opened <= (SELECT min(opened) {0})",
-        "loans WHERE opened >= ALL (SELECT opened {0})",
+        "loans WHERE opened = (SELECT max(opened) {0})",
+        "loans WHERE id IN (SELECT id FROM loans QUALIFY rank() {1} = 1)",
+        "loans WHERE id IN (SELECT max(id) FROM loans NATURAL JOIN customers GROUP BY customer, sector)",
+        "loans WHERE amount > 9 AND NOT EXISTS ({0} AND opened >= loans.opened + 1 AND amount > 9)",
+        "loans WHERE opened <= (SELECT min(opened) {0})", "loans WHERE opened >= ALL (SELECT opened {0})",
         "loans WHERE NOT EXISTS ({0} AND other.opened > loans.opened)",
         "loans WHERE NOT EXISTS ({0} AND other.opened - loans.opened > 0)",
         "loans WHERE (SELECT min(name) {0} AND other.opened > loans.opened) IS NULL",
         "loans JOIN (SELECT customer, max(opened) AS opened FROM loans GROUP BY 1) USING (customer, opened)",
-        ("(SELECT l.* FROM loans l LEFT JOIN loans r ON l.customer = r.customer AND l.id < r.id WHERE r.id "
+        ("(SELECT l.* FROM loans l LEFT JOIN loans r ON l.customer = r.customer AND l.opened < r.opened "
+         "WHERE r.id "
          "IS NULL)"),
         "(FROM loans QUALIFY lag(id) {1} IS NULL)", "(FROM loans QUALIFY lag(1, 1, 0) {1} = 0)",
         "(FROM loans QUALIFY lead(opened, 1, DATE '9999-12-31') {1} = DATE '9999-12-31')",
