@@ -77,7 +77,33 @@ std::string PrintArgumentOfExtreme(const AggregateCall& call) {
       call.function == Function::kArgMax ? "DESC" : "ASC", PrintExpression(MakeConjunction(conditions)));
 }
 
+// Whether `call` is printed without ORDER BY, for which DuckDB allocates up to 2,048 values per key and
+// group.
+bool UsesSortKey(const AggregateCall& call) {
+  return !call.is_distinct && (call.function == Function::kFirst || call.function == Function::kList ||
+                               call.function == Function::kStringAgg);
+}
+
+std::string PrintWithSortKey(AggregateCall call) {
+  Strings items;
+  for (const SortKey& key : DetachOrder(call)) {
+    items.push_back(fmt::format("{}, '{} NULLS {}'", PrintExpression(key.expression),
+                                key.is_descending ? "DESC" : "ASC", key.are_nulls_first ? "FIRST" : "LAST"));
+  }
+  const std::string key = items.empty() ? "0" : fmt::format("create_sort_key({})", JoinWithCommas(items));
+  const std::string value = PrintExpression(call.arguments.front());
+  const std::string filter =
+      call.filter ? fmt::format(" FILTER (WHERE {})", PrintExpression(call.filter)) : "";
+  if (call.function == Function::kFirst) return fmt::format("arg_min_null({}, {}){}", value, key, filter);
+  const std::string list =
+      fmt::format("list_transform(list_sort(list({{k: {}, v: {}}}){}), lambda e: e.v)", key, value, filter);
+  return call.function == Function::kList ? list
+                                          : fmt::format("list_aggregate({}, 'string_agg', {})", list,
+                                                        PrintExpression(call.arguments.at(1)));
+}
+
 std::string PrintCall(AggregateCall call) {
+  if (UsesSortKey(call)) return PrintWithSortKey(std::move(call));
   if (HasProperty(call.function, FunctionProperty::kArgumentOfExtreme) && call.arguments.size() == 2)
     return PrintArgumentOfExtreme(call);
   if (call.filter && (call.function == Function::kFirstValue || call.function == Function::kLastValue))
@@ -97,6 +123,13 @@ std::string PrintCall(AggregateCall call) {
   return text;
 }
 
+std::string PrintOverSortedList(AggregateCall call) {
+  if (!call.is_reproducible || call.arguments.size() != 1) return PrintCall(std::move(call));
+  return fmt::format("list_aggregate(list_sort(list({}{}) FILTER (WHERE {})), '{}')",
+                     call.is_distinct ? "DISTINCT " : "", PrintExpression(call.arguments.front()),
+                     call.filter ? PrintExpression(call.filter) : "TRUE", GetFunctionName(call.function));
+}
+
 bool IsExtremeOfVariableLength(const AggregateCall& call) {
   return (call.function == Function::kMin || call.function == Function::kMax) &&
          (call.arguments.front()->type == kVarcharType ||
@@ -109,6 +142,7 @@ bool IsQuantileOrMedian(const AggregateCall& call) {
 
 // Whether DuckDB's state of `call` owns heap memory.
 bool HasHeapState(const AggregateCall& call) {
+  if (UsesSortKey(call)) return false;
   return call.is_reproducible || HasProperty(call.function, FunctionProperty::kDependsOnRowOrder) ||
          IsQuantileOrMedian(call) || call.function == Function::kMad || IsExtremeOfVariableLength(call);
 }
@@ -418,12 +452,13 @@ class PlanPrinter {
     return fmt::format("{} FROM {} AS l", PrintSelectList(items, node.columns), inputs[0]);
   }
 
-  static std::string PrintOperator(const Aggregate& aggregate, const PlanNode& node, const Strings& inputs) {
+  std::string PrintOperator(const Aggregate& aggregate, const PlanNode& node, const Strings& inputs) const {
     if (node.columns.empty()) return PrintSelectList({}, {});
     Strings items = PrintExpressions(aggregate.groups);
     Strings ordinals;
     for (size_t index = 0; index < items.size(); ++index) ordinals.push_back(std::to_string(index + 1));
-    std::ranges::transform(aggregate.calls, std::back_inserter(items), PrintCall);
+    std::ranges::transform(aggregate.calls, std::back_inserter(items),
+                           sources_.uses_sorted_lists ? PrintOverSortedList : PrintCall);
     return fmt::format("{} FROM {} GROUP BY {}", PrintSelectList(items, node.columns), inputs[0],
                        ordinals.empty() ? "()" : JoinWithCommas(ordinals));
   }

@@ -284,6 +284,22 @@ TEST_F(OwnerStatementsTest, AUnionAllKeepsTheOrdersOfItsBranches) {
   }
 }
 
+TEST_F(OwnerStatementsTest, AnOwnersOrderedCallsKeepEveryValue) {
+  std::vector<std::string> queries;
+  for (const char* value : {"nullif(k, 2)::TINYINT", "amount::HUGEINT * 99999999999999999999999 + 1",
+                            "amount * 99999999999999999.001", "18446744073709551615::UBIGINT - k::UBIGINT",
+                            "k > 1", "nullif(status, 'void')", "DATE '2025-01-01' + k", "x"}) {
+    queries.push_back(fmt::format(
+        "SELECT status, first({0} ORDER BY x DESC), last({0} ORDER BY x) FILTER (k = 1), list({0} ORDER BY x "
+        "DESC) FILTER (k < 3)::VARCHAR, "
+        "string_agg({0}, '; ' ORDER BY nullif(k, 1) NULLS FIRST, x) FROM t WHERE bank = 1 GROUP BY 1, bank",
+        value));
+  }
+  queries.emplace_back(
+      "SELECT signbit(first(-x ORDER BY x)), list(-x ORDER BY x)::VARCHAR FROM t GROUP BY bank");
+  ExpectReferenceAnswers(queries);
+}
+
 // The group 3 has 120 values, and each other group has 6.
 TEST_F(OwnerStatementsTest, AFilterOnTheStringOfALargeGroupFailsOnlyIfTheGroupRemains) {
   const auto add_groups = [](std::vector<std::string> queries) {

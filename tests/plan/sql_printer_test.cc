@@ -50,6 +50,31 @@ TEST_F(SqlPrinterTest, ReplacesASubplanAndCastsItsColumns) {
   EXPECT_THAT(result.rows, ElementsAre(SqlRow{BigInt(3)}, SqlRow{BigInt(3)}));
 }
 
+TEST_F(SqlPrinterTest, BothFormsOfAReproducibleCallHaveEqualBits) {
+  connection_.Execute(
+      "CREATE TABLE t AS SELECT floor(ln(i + 1)), 0.7 + nullif(hash(i) % 997, 5) / 1600 FROM range(9000) "
+      "r(i)");
+  std::vector<PlanColumn> columns = {amount_, {2, kDoubleType}};
+  const PlanPtr scan = MakeNode(Scan{"t", {0, 1}}, {}, columns);
+  const ExpressionPtr value = MakeColumn(columns.back());
+  const ExpressionPtr filter = MakePredicate(Function::kGreater, {value, MakeConstant(1.2, kDoubleType)});
+  columns.pop_back();
+  Aggregate aggregate{{MakeColumn(amount_)}};
+  using enum Function;
+  for (const Function function :
+       {kSum, kAvg, kKahanAvg, kProduct, kVarSamp, kVarPop, kStddevSamp, kStddevPop, kSkewness, kKurtosis}) {
+    for (const bool is_distinct : {false, true}) {
+      aggregate.calls.push_back(
+          {function, {value}, is_distinct, is_distinct ? filter : nullptr, /*is_reproducible=*/true});
+      columns.push_back({columns.back().id + 2, kDoubleType});
+    }
+  }
+  const PlanPtr plan =
+      MakeNode(Sort{{{MakeColumn(amount_)}}}, {MakeNode(aggregate, {scan}, columns)}, columns);
+  EXPECT_EQ(connection_.QueryRows(PrintPlan(plan, {.uses_sorted_lists = true})).rows,
+            connection_.QueryRows(PrintPlan(plan)).rows);
+}
+
 TEST_F(SqlPrinterTest, FormatsASharedNodeOnce) {
   EXPECT_EQ(FormatPlan(doubled_, {{amount_.id, "amount"}}),
             "Union -> #2\n"

@@ -34,7 +34,7 @@ bool InheritsAnswerOrder(const BoundQuery& bound);
 // and the fix, unless `sql` is one supported SELECT statement (docs/sql.md).
 // The plan enforces the tables' disclosure rules. `catalog` needs a snapshot of each table that `sql` reads.
 Query ImportQuery(PublicDatabase& database, const Catalog& catalog, const std::string& sql);
-// Without `keeps_optional_orders`, the aggregate any_value ignores the order of its input, and each call
+// Without `keeps_optional_orders`, any_value and UNION ALL ignore the order of their inputs, and each call
 // breaks its ties alone.
 Query ImportQuery(PublicDatabase& database, const Catalog& catalog, const BoundQuery& bound,
                   bool keeps_optional_orders = true);

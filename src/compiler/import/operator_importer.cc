@@ -302,7 +302,9 @@ Relation OperatorImporter::ImportAggregate(const Json& json) {
   std::vector<ImportedAggregate> aggregates;
   for (const Json& call : json.at("expressions")) {
     std::vector<SortKey> order = is_ordered ? input.order : std::vector<SortKey>();
-    if (!keeps_optional_orders_ && call.at("name") == "any_value") order.clear();
+    if ((!keeps_optional_orders_ || input.order_source == OrderSource::kUnion) &&
+        call.at("name") == "any_value")
+      order.clear();
     if (!order.empty()) {
       order = GetOrderWithinGroups(
           builder_.GetAnalyzer(), input, ListCommonGroups(grouping),
@@ -453,7 +455,11 @@ Relation OperatorImporter::ImportSetOperation(const Json& json) {
       RefuseConstruct("a set operation on the result of list() and another kind of list",
                       "cast both to VARCHAR");
   }
-  if (is_ordered) return ConcatenateInOrder(builder_, children);
+  if (is_ordered) {
+    Relation result = ConcatenateInOrder(builder_, children);
+    if (!keeps_optional_orders_ && result.order_source == OrderSource::kUnion) result.order.clear();
+    return result;
+  }
   if (json.at("type") == "LOGICAL_UNION") {
     const PlanPtr all_rows = builder_.AddUnion(std::move(inputs));
     return MakeRelation(keeps_duplicates ? all_rows : RemoveDuplicates(builder_, all_rows));

@@ -113,7 +113,8 @@ class SqlTask {
   std::string FormatQuery(const PlanPtr& plan) const {
     std::string query = PrintPlan(
         plan, {.get_table_source = [this](const std::string& table) { return GetTableSource(table); },
-               .get_replacement = [this](const PlanPtr& node) { return GetReplacement(node); }});
+               .get_replacement = [this](const PlanPtr& node) { return GetReplacement(node); },
+               .uses_sorted_lists = uses_sorted_lists_});
     spdlog::debug("event=local_query sql={:?}", query);
     return query;
   }
@@ -152,6 +153,7 @@ class SqlTask {
 
   // Calls `run_query` with SQL for the rows of `plan`. A call that throws must have no effect.
   std::optional<QueryError> RunPlan(const PlanPtr& plan, const QueryRunner& run_query) {
+    uses_sorted_lists_ = false;
     const auto try_plan = [&](const PlanPtr& variant) {
       return database_.CatchQueryError([&] {
         ReserveUntrackedMemory(variant);
@@ -166,7 +168,9 @@ class SqlTask {
     const PlanPtr guarded = GuardQuadraticCalls(plan, [this](const PlanPtr& node) {
       return materialized_.contains(node) || plan_.receivers.contains(node);
     });
-    return guarded == plan ? error : try_plan(guarded);
+    const std::string first_query = FormatQuery(plan);
+    uses_sorted_lists_ = true;
+    return FormatQuery(guarded) == first_query ? error : try_plan(guarded);
   }
 
   // Returns false, and fails `relations`, if `plan` has a QueryError.
@@ -302,6 +306,7 @@ class SqlTask {
   RelationErrors errors_;
   std::map<PlanPtr, std::string> materialized_;  // table names
   PlanPtr sliced_scan_;                          // the node that reads only the rows of the task's slice
+  bool uses_sorted_lists_ = false;               // in the last attempt of RunPlan
 };
 
 }  // namespace

@@ -35,16 +35,17 @@ def check_worker_memory(federation: Federation, output: str) -> None:
 
 def case_error_above_ordered_aggregate(federation: Federation) -> None:
     """A query that overflows above an ordered aggregate leaves no memory allocated."""
-    check_worker_memory(federation, "first(x ORDER BY x DESC) * 100000")
+    check_worker_memory(federation, "mode(x) * 10000000")
 
 
 def case_error_within_ordered_aggregate(federation: Federation) -> None:
     """A query whose aggregate overflows beside an ordered call leaves no memory allocated."""
-    check_worker_memory(federation, "first(x ORDER BY x DESC) + var_pop(x * 1e300)")
+    check_worker_memory(federation, "mode(x) + var_pop(x * 1e300)")
 
 
 def case_error_under_raised_memory_limit(federation: Federation) -> None:
     """The query fails, and is not retried, although its leaked states exceed a task's first memory limit."""
-    query_file = prepare_query(federation, "length(string_agg(x ORDER BY x)) + var_pop(x * 1e300)")
+    strings = "length(string_agg(DISTINCT x)) + length(string_agg(DISTINCT x) FILTER (k < 3500))"
+    query_file = prepare_query(federation, f"{strings} + var_pop(x * 1e300)")
     result = federation.run_command("run", query_file)
     check_condition(result.exit_code != 0 and "out of range" in result.stderr, "an overflow", result)
