@@ -4,8 +4,8 @@
 
 **Cause.** The fix of bug 219 exempted only a DATE from counting as an identifier.
 
-**Fix.** A column of a composite key withholds such groups only if no other column of that key can name an entity (`IsSoleIdentifier`). Times, the owner column and declared categories cannot.
+**Fix.** A column of a composite key withholds such groups only if no other column of that key can name an entity (`IsSoleIdentifier`). Times and the owner column cannot.
 
 **Tests.** `union_by_timestamp.*`.
 
-**Cost.** If a key has two undeclared columns other than times, a union that is selected by one of them shows which of its values the table lacks, as one by a name does (bug 194). `ranges` or a domain of the period ends that.
+**Cost.** If a key has two columns other than times, a union that is selected by one of them shows which of its values the table lacks, as one by a name does (bug 194).

@@ -12,16 +12,17 @@ namespace tercet {
 namespace {
 
 // Whether `column` is the only column of a unique key that can name an entity. Of two such columns, either
-// may be a period or a category.
-bool IsSoleIdentifier(const TableDefinition& table, size_t column) {
+// may be a period or a category, as may any column beside the rule's. Each key includes the owner.
+bool IsSoleIdentifier(const TableDefinition& table, size_t column, size_t rule_column) {
   const auto can_name_entity = [&](size_t index) {
-    const ColumnDefinition& definition = table.columns[index];
-    return !IsOwnerColumn(table, index) && !IsTemporal(definition.type) && !HasFewDeclaredValues(definition);
+    const SqlType& type = table.columns[index].type;
+    return index == rule_column ||
+           (!IsOwnerColumn(table, index) && !IsTemporal(type) && type != kBooleanType);
   };
-  return std::ranges::any_of(table.unique_keys, [&](const std::vector<size_t>& key) {
-    return std::ranges::count(key, column) > 0 &&
-           (key.size() == 1 || (can_name_entity(column) && std::ranges::count_if(key, can_name_entity) == 1));
-  });
+  return can_name_entity(column) && !IsOwnerColumn(table, rule_column) &&
+         std::ranges::any_of(table.unique_keys, [&](const std::vector<size_t>& key) {
+           return std::ranges::count(key, column) > 0 && std::ranges::count_if(key, can_name_entity) == 1;
+         });
 }
 
 ContributorPlan ExtendScan(const PlanPtr& plan, const TableDefinition& table, size_t column_index,
@@ -38,7 +39,7 @@ ContributorPlan ExtendScan(const PlanPtr& plan, const TableDefinition& table, si
   const std::set<size_t> identifiers = ListIdentifierColumns(table, column_index);
   for (size_t index = 0; index < indexes.size(); ++index) {
     if (identifiers.contains(indexes[index])) result.identifiers.insert(node.columns[index].id);
-    if (index == position || IsSoleIdentifier(table, indexes[index]))
+    if (index == position || IsSoleIdentifier(table, indexes[index], column_index))
       result.sole_identifiers.insert(node.columns[index].id);
   }
   return result;

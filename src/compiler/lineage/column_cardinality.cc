@@ -51,6 +51,11 @@ bool HasFewValuesOrDates(const Catalog& catalog, const ColumnReference& column,
   return domain && domain->size() <= kFewValuesBound;
 }
 
+bool HasFewDeclaredValues(const ColumnDefinition& column) {
+  return column.domain_values || column.domain_source ||
+         (IsExactType(column.type) && IsSmallRange(column.range.value_or(GetTypeRange(column.type))));
+}
+
 }  // namespace
 
 bool IsSmallRange(const Range& range) { return range.maximum - range.minimum < kFewValuesBound; }
@@ -140,11 +145,6 @@ uint64_t BoundMatches(const Catalog& catalog, const std::string& table, const st
       bound = std::min(bound, row_count - std::min(row_count, *value_count) + 1);
   }
   return bound;
-}
-
-bool HasFewDeclaredValues(const ColumnDefinition& column) {
-  return column.domain_values || column.domain_source ||
-         (IsExactType(column.type) && IsSmallRange(column.range.value_or(GetTypeRange(column.type))));
 }
 
 bool IsSmallKey(const Catalog& catalog, const ColumnReference& column) {

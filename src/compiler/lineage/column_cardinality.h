@@ -37,9 +37,6 @@ uint64_t BoundCombinations(const Catalog& catalog, const std::string& table, con
 // A bound on the rows of `table` that have equal values of `columns`; UINT64_MAX unless it is public.
 uint64_t BoundMatches(const Catalog& catalog, const std::string& table, const std::set<size_t>& columns);
 
-// Whether `column` has a domain, or a small range or type.
-bool HasFewDeclaredValues(const ColumnDefinition& column);
-
 // Whether `column` is a declared key by itself, has no small domain or range, and belongs to a table so small
 // that even kFewValuesBound values of it can have few rows each.
 bool IsSmallKey(const Catalog& catalog, const ColumnReference& column);

@@ -131,6 +131,7 @@ void LineageTracer::RecordNonlinearCall(const ExpressionPtr& call) {
 
 void LineageTracer::RecordCondition(const ExpressionPtr& condition) {
   RecordBands(condition);
+  std::ranges::copy(ListFixedOperands(condition), std::back_inserter(fixed_expressions_));
   RecordPartialEqualities(condition);
   fixed_sources_.merge(ListFixedSources(condition, {}));
   for (const auto& [left_operand, right_operand] : ListEqualities(condition)) {

@@ -49,4 +49,13 @@ OperandPairs ListPartialEqualities(const ExpressionPtr& expression) {
   return equalities;
 }
 
+std::vector<ExpressionPtr> ListFixedOperands(const ExpressionPtr& condition) {
+  std::vector<ExpressionPtr> operands;
+  for (const auto& [left, right] : ListEqualities(condition)) {
+    if (GetColumns(right).empty()) operands.push_back(StripLosslessCasts(left));
+    if (GetColumns(left).empty()) operands.push_back(StripLosslessCasts(right));
+  }
+  return operands;
+}
+
 }  // namespace tercet::lineage

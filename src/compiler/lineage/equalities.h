@@ -15,5 +15,7 @@ OperandPairs ListEqualities(const ExpressionPtr& condition);
 // The operands of each equality at any depth of `expression`, such as under OR, in an IN list or in a CASE,
 // and of each `a - b = c`.
 OperandPairs ListPartialEqualities(const ExpressionPtr& expression);
+// The operands that `condition` equates with a literal.
+std::vector<ExpressionPtr> ListFixedOperands(const ExpressionPtr& condition);
 
 }  // namespace tercet::lineage

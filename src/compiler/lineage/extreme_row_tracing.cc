@@ -239,8 +239,7 @@ void LineageTracer::RecordPickedNeighbor(const Window& window, const WindowCall&
   const RowNumbering& numbering = numberings_[{.scan_id = column, .is_row_number = true}];
   const std::set<size_t> indexes = {AddExtremeRows(partition, numbering.scans, {})};
   ExtremeRowTests& tests = extreme_row_columns_[column];
-  // Only an ASOF join is imported as such a window. Without hidden left rows, it picks chosen rows of each
-  // key.
+  // Only an ASOF join is imported as such a window. It picks one row per key and threshold.
   if (window.is_peer_order_irrelevant) {
     for (const ExpressionPtr& key : window.partitions) {
       const std::set<Source> sources = ListExactSources(TraceValue(key));
@@ -248,11 +247,20 @@ void LineageTracer::RecordPickedNeighbor(const Window& window, const WindowCall&
         continue;
       for (const Source& source : sources) asof_keys_.insert(source.origin);
     }
-    const auto can_order_rows = [&](const Source& source) { return CanOrderRows(source); };
-    if (numbering.scans.size() == 1 &&
-        std::ranges::any_of(ListExactSources(TraceValue(call.arguments.at(0))), can_order_rows) &&
-        std::ranges::any_of(ListExactSources(TraceValue(window.order.at(0).expression)), can_order_rows))
+    Sources thresholds = TraceValue(window.order.at(0).expression);
+    const std::set<Source> values = ListExactSources(TraceValue(call.arguments.at(0)));
+    for (const Source& order : ListExactSources(thresholds)) {
+      const auto is_picked = [&](const Source& value) {
+        return CanOrderRows(value) && value.origin.scan_id == order.origin.scan_id;
+      };
+      if (!CanOrderRows(order) || std::ranges::none_of(values, is_picked)) continue;
       tests.if_true = indexes;
+      thresholds.erase(order);
+    }
+    std::erase_if(thresholds, [&](const auto& entry) {
+      return !entry.first.IsDirect() || !graph_.IsHidden(entry.first.origin);
+    });
+    extreme_rows_.back().thresholds = std::move(thresholds);
     return;
   }
   const bool has_offset = call.function == Function::kLag || call.function == Function::kLead;
@@ -299,8 +307,16 @@ bool LineageTracer::SelectsExtremeRows(const AggregateCall& call, const Identifi
     InsertAll(indexes, tests.if_false);
   }
   return std::ranges::any_of(indexes, [&](size_t index) {
-    const auto& [numbering, column, is_single_row, required_selectors] = extreme_rows_[index];
+    const auto& [numbering, column, is_single_row, required_selectors, thresholds] = extreme_rows_[index];
     if (!std::ranges::includes(std::views::keys(selectors_), required_selectors)) return false;
+    for (const auto& [threshold, resolution] : thresholds) {
+      const auto group = scans.group_sources.find(threshold);
+      if (group == scans.group_sources.end() ||
+          (!group->second.IsExact() &&
+           (resolution.IsExact() ||
+            group->second.GetClasses().CountCombinations() < resolution.GetClasses().CountCombinations())))
+        return false;
+    }
     return value.column != column &&
            (numbering.tables.contains(value.column.table) ||
             AddLookupScans(numbering.scans).contains(value.scan_id)) &&

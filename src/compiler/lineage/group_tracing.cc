@@ -237,11 +237,8 @@ IdentifiedScans LineageTracer::IdentifyScans(const PlanPtr& input, std::vector<E
 
 std::set<ColumnId> LineageTracer::ListSingleRowScans(const AggregateCall& call, std::set<Source> grouping) {
   grouping.insert(fixed_sources_.begin(), fixed_sources_.end());
-  if (call.filter) grouping.merge(ListFixedSources(call.filter, grouping));
-  for (const ExpressionPtr& argument : call.arguments) {
-    if (argument->kind == ExpressionKind::kCase && argument->arguments.size() == 3)
-      grouping.merge(ListFixedSources(argument->arguments[0], grouping));
-  }
+  for (const ExpressionPtr& condition : ListCallConditions(call))
+    grouping.merge(ListFixedSources(condition, grouping));
   return graph_.ListScansWithUniqueKey(grouping, /*requires_many_values=*/true);
 }
 

@@ -32,6 +32,16 @@ bool PicksValue(const AggregateCall& call) {
                                         FunctionProperty::kQuantile);
 }
 
+std::vector<ExpressionPtr> ListCallConditions(const AggregateCall& call) {
+  std::vector<ExpressionPtr> conditions;
+  if (call.filter) conditions.push_back(call.filter);
+  for (const ExpressionPtr& argument : call.arguments) {
+    if (argument->kind == ExpressionKind::kCase && argument->arguments.size() == 3)
+      conditions.push_back(argument->arguments[0]);
+  }
+  return conditions;
+}
+
 bool ListsValues(const AggregateCall& call) {
   return call.function == Function::kList || call.function == Function::kStringAgg;
 }

@@ -17,6 +17,8 @@ namespace tercet::lineage {
 
 // Whether the result of `call` is the argument's value in one of the rows, or lies between two adjacent ones.
 bool PicksValue(const AggregateCall& call);
+// The FILTER of `call`, and the condition of each argument that is a CASE with one.
+std::vector<ExpressionPtr> ListCallConditions(const AggregateCall& call);
 bool ListsValues(const AggregateCall& call);
 bool PicksSameRowInEachFrame(const WindowCall& window_call);
 // Whether a limit leaves `plan` at most kMaxExposedRowCount rows.
@@ -90,6 +92,7 @@ struct ExtremeRows {
   // An anti join tests these columns in its matching rows. Unless conditions test them in these rows too, any
   // number of rows can lack a match.
   std::set<Source> required_selectors;
+  Sources thresholds;  // the hidden left operand of an ASOF join, for each value of which it picks a row
 };
 
 // The indexes of the ExtremeRows that a value separates from the other rows, by its result in them. A number
@@ -341,9 +344,11 @@ class LineageTracer {
   void InheritRepeatedCalls(const PlanPtr& plan);
   // Follows a column through its copies to the expression or the column that defines it.
   ExpressionPtr FindDefinition(ExpressionPtr expression) const;
-  // Whether each group of `outer_groups` lies within one of `inner_groups`.
+  // Whether each group of `outer_groups` lies within one of `inner_groups`, given that each of `constants`
+  // has one value.
   bool CoversGroups(const std::vector<TracedGroup>& outer_groups,
-                    const std::vector<TracedGroup>& inner_groups) const;
+                    const std::vector<TracedGroup>& inner_groups,
+                    const std::vector<ExpressionPtr>& constants) const;
   // Whether all row values that `call` reads in a group come from one result of an inner call, or from the
   // rows that a small limit leaves, so that it summarizes nothing.
   bool RepeatsRowValue(const AggregateCall& call, const IdentifiedScans& scans);
@@ -390,12 +395,13 @@ class LineageTracer {
   JoinLinks links_;
   FactorTracer factors_;
   KnownValueTracer known_values_;
-  std::map<ColumnId, Leaf> leaves_;             // by scan ID
-  ColumnSet hidden_results_;                    // of the calls whose input reads a hidden table
-  ColumnSet united_constants_;                  // the columns that are computed from a union of literals
-  std::map<ColumnId, ColumnSet> call_columns_;  // ListCallColumns of each column
-  std::map<ColumnId, PickedRow> picked_rows_;   // by call
-  Substitution definitions_;                    // of projections and groups
+  std::map<ColumnId, Leaf> leaves_;               // by scan ID
+  ColumnSet hidden_results_;                      // of the calls whose input reads a hidden table
+  ColumnSet united_constants_;                    // the columns that are computed from a union of literals
+  std::map<ColumnId, ColumnSet> call_columns_;    // ListCallColumns of each column
+  std::map<ColumnId, PickedRow> picked_rows_;     // by call
+  std::vector<ExpressionPtr> fixed_expressions_;  // equal to a literal
+  Substitution definitions_;                      // of projections and groups
   std::map<ColumnId, GroupedCall> grouped_calls_;
   std::map<ColumnId, ColumnSet> repeated_calls_;  // of those, the ones that give a column all its row values
   std::set<ColumnId> limited_scans_;              // of which a limit leaves very few rows

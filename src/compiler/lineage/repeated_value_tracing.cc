@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "compiler/lineage/equalities.h"
 #include "compiler/lineage/lineage_tracer.h"
 #include "plan/expression_traits.h"
 
@@ -34,9 +35,11 @@ ExpressionPtr LineageTracer::FindDefinition(ExpressionPtr expression) const {
 }
 
 bool LineageTracer::CoversGroups(const std::vector<TracedGroup>& outer_groups,
-                                 const std::vector<TracedGroup>& inner_groups) const {
+                                 const std::vector<TracedGroup>& inner_groups,
+                                 const std::vector<ExpressionPtr>& constants) const {
   std::set<Source> grouping;
-  std::vector<ExpressionPtr> definitions;
+  std::vector<ExpressionPtr> definitions = constants;
+  for (ExpressionPtr& definition : definitions) definition = FindDefinition(definition);
   for (const TracedGroup& group : outer_groups) {
     definitions.push_back(FindDefinition(group.expression));
     for (const auto& [source, resolution] : group.sources) {
@@ -46,8 +49,9 @@ bool LineageTracer::CoversGroups(const std::vector<TracedGroup>& outer_groups,
     }
   }
   grouping = graph_.AddEqualSources(grouping, /*requires_many_values=*/false);
+  const std::set<ColumnId> lookups = graph_.ListScansWithUniqueKey(grouping, /*requires_many_values=*/false);
   const auto is_grouped = [&](const Source& source) {
-    return source.use == SourceUse::kRowSelector ||
+    return source.use == SourceUse::kRowSelector || lookups.contains(source.origin.scan_id) ||
            std::ranges::count(grouping, source.origin, &Source::origin) > 0;
   };
   return std::ranges::all_of(inner_groups, [&](const TracedGroup& group) {
@@ -60,10 +64,13 @@ bool LineageTracer::CoversGroups(const std::vector<TracedGroup>& outer_groups,
 bool LineageTracer::RepeatsRowValue(const AggregateCall& call, const IdentifiedScans& scans) {
   const TypeKind kind = call.arguments.at(0)->type.kind;
   const bool can_pick_list = PicksValue(call) && (kind == TypeKind::kVarchar || kind == TypeKind::kOther);
+  std::vector<ExpressionPtr> constants = fixed_expressions_;
+  for (const ExpressionPtr& condition : ListCallConditions(call))
+    std::ranges::copy(ListFixedOperands(condition), std::back_inserter(constants));
   const auto is_repeated = [&](ColumnId call_column) {
     const auto inner = grouped_calls_.find(call_column);
     return inner != grouped_calls_.end() && ((inner->second.lists_values && can_pick_list) ||
-                                             CoversGroups(scans.groups, inner->second.groups));
+                                             CoversGroups(scans.groups, inner->second.groups, constants));
   };
   return std::ranges::all_of(GetColumns(call.arguments.at(0)), [&](ColumnId column) {
     const auto has_many_rows = [&](const Source& source) {

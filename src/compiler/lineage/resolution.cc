@@ -87,6 +87,20 @@ std::vector<DatePart> ListFormatParts(const std::string& format) {
   return parts;
 }
 
+// Whether the argument `index` of `call` is a number that can be a position or a width, rather than a value
+// that the call prints.
+bool CanDecideLength(const ExpressionPtr& call, size_t index) {
+  if (call->kind != ExpressionKind::kFunction || call->arguments.size() == 1 ||
+      !IsNumberType(call->arguments[index]->type) ||
+      (call->type.kind != TypeKind::kVarchar && call->type.kind != TypeKind::kOther))
+    return false;
+  const std::string name = GetFunctionName(call->function);
+  if (name != "printf" && name != "format") return name != "concat";
+  static const std::regex kVariableWidth(R"(\*|\{[^}]{0,32}\{)");
+  const std::string format = FindLiteralText(call->arguments[0]);
+  return format.empty() || std::regex_search(format, kVariableWidth);
+}
+
 }  // namespace
 
 void ResultCounts::Add(const ExpressionPtr& expression, double result_count) {
@@ -131,7 +145,8 @@ bool Resolution::AreResiduesExact() const {
 }
 
 bool Resolution::IsExact() const {
-  return min_bucket_width_ || AreResiduesExact() || bit_tests_.CountCombinations() > kFewValuesBound;
+  return min_bucket_width_ || AreResiduesExact() ||
+         std::min(bit_tests_.CountCombinations(), combined_bit_tests_.CountCombinations()) > kFewValuesBound;
 }
 
 bool Resolution::CanSelectFewValues() const {
@@ -161,6 +176,7 @@ void Resolution::Merge(const Resolution& other) {
   decides_length_ |= other.decides_length_;
   if (!nonmonotonic_call_) nonmonotonic_call_ = other.nonmonotonic_call_;
   bit_tests_.Merge(other.bit_tests_);
+  combined_bit_tests_.Merge(other.combined_bit_tests_);
   selection_.Merge(other.selection_);
   positions_.Merge(other.positions_);
 }
@@ -295,15 +311,24 @@ Resolution Resolution::ApplyCall(const ExpressionPtr& call, size_t argument_inde
   if (min_bucket_width_) {
     result.selection_ =
         selection_.ApplyCall(call, argument_index, operand, /*is_coarse=*/!result.min_bucket_width_);
-    result.decides_length_ |=
-        call->kind == ExpressionKind::kFunction &&
-        (call->type.kind == TypeKind::kVarchar || call->type.kind == TypeKind::kOther) &&
-        IsNumberType(call->arguments[argument_index]->type);
+    result.decides_length_ |= CanDecideLength(call, argument_index);
     if (IsCallOf(call, {Function::kAbs}) ||
         (scaling.is_repeated && (is_rounded_ || nonmonotonic_call_ || call->kind == ExpressionKind::kCase)))
       result.nonmonotonic_call_ = call;
-    if (!result.min_bucket_width_ && result.nonmonotonic_call_)
+    if (!result.min_bucket_width_ && result.nonmonotonic_call_) {
+      result.combined_bit_tests_.Add(result.nonmonotonic_call_, 2);
       result.bit_tests_.Add(std::exchange(result.nonmonotonic_call_, nullptr), 2);
+    }
+  }
+  // A Boolean has two results, and the conditions of a CASE choose one branch, however many tests they
+  // combine.
+  const size_t branch_count = (call->arguments.size() + 1) / 2;
+  const bool is_condition = call->kind == ExpressionKind::kCase && argument_index % 2 == 0 &&
+                            argument_index + 1 < call->arguments.size();
+  if (!min_bucket_width_ && bit_tests_.CountCombinations() > 1 &&
+      (is_condition || IsCallOf(call, {Function::kAnd, Function::kOr}))) {
+    result.combined_bit_tests_ = {};
+    result.combined_bit_tests_.Add(call, is_condition ? static_cast<double>(branch_count) : 2);
   }
   if (date_resolution_)
     result.date_resolution_ =

@@ -101,6 +101,8 @@ class Resolution {
   // The outermost call that is not monotonic, such as abs(x - 8) or x - x // 2 * 2. Null if there is none.
   ExpressionPtr nonmonotonic_call_;
   ResultCounts bit_tests_;  // such calls whose result was tested; each can give one bit of the value
+  ResultCounts
+      combined_bit_tests_;  // the same, with each CASE, AND and OR instead of the tests that it reads
   ValueSelection selection_;
   PositionSelection positions_;
   std::shared_ptr<const Resolution> date_resolution_;  // null unless the column is a TIMESTAMP

@@ -38,7 +38,8 @@ TEST(EncodedValuesTest, RefusesALengthThatAValueDecides) {
   for (const char* length : {"length(left('{}', amount))", "strlen(substring('{}', amount))",
                              "length(right('{}', amount) || 'y')"})
     EXPECT_TRUE(IsGroupRefused(fmt::format(fmt::runtime(length), text))) << length;
-  for (const char* length : {"length(name)", "length(amount::VARCHAR)", "length(replace(name, ' ', ''))"})
+  for (const char* length : {"length(name)", "length(printf('%d', amount))", "length(amount::VARCHAR)",
+                             "length(replace(name, ' ', ''))"})
     EXPECT_FALSE(IsGroupRefused(length)) << length;
 }
 

@@ -59,6 +59,17 @@ TEST(PickedRowsTest, RefusesTheLatestRowPerKeyButNotTheirTotal) {
                         "c.customer = l.customer AND day >= opened"));
 }
 
+TEST(PickedRowsTest, AnAsofJoinPicksOneRowPerKeyAndThreshold) {
+  const auto is_refused = [](const char* threshold) {
+    return IsRefusedAsRowLevel(fmt::format(
+        "SELECT avg(r.amount) FROM loans l ASOF JOIN loans r ON l.customer = r.customer AND {} >= r.opened "
+        "GROUP BY l.customer, last_day(l.closed)",
+        threshold));
+  };
+  EXPECT_TRUE(is_refused("last_day(l.closed)"));
+  EXPECT_FALSE(is_refused("l.closed"));
+}
+
 TEST(PickedRowsTest, FollowsTheSelectionIntoCallsAndGroups) {
   const char* rows = "(SELECT *, max(opened) OVER (PARTITION BY customer) AS latest FROM loans)";
   for (const char* call : {"sum(amount) FILTER (opened = latest)", "sum(if(opened < latest, 0, amount))",
