@@ -16,6 +16,7 @@ namespace tercet {
 namespace {
 
 constexpr size_t kMaxTitleLineCount = 50;
+constexpr size_t kMaxSummaryRowCount = 3;
 constexpr size_t kMaxFieldCount = 4096;
 constexpr size_t kSampleRecordCount = 100;
 // Matches NormalizeName of a label that introduces the date of a report, and is unlikely to be a row's value.
@@ -239,7 +240,8 @@ class LayoutFinder {
     if (std::ranges::max(rows) < RowEvidence::kValidValues && std::ranges::any_of(names, is_number_or_date))
       return false;
     if (!has_same_spelling && !is_adjacent)
-      return match_count > 1 && rows.front() >= RowEvidence::kValidValues && !LacksRequiredColumn(names);
+      return match_count > 1 && rows.front() >= RowEvidence::kValidValues &&
+             (rows.size() > kMaxSummaryRowCount || !LacksRequiredColumn(names));
     const auto typed_row_count = std::ranges::count(rows, RowEvidence::kTypedValue);
     if (!IsFieldName(names.front()))
       return match_count > 1 && (rows.front() >= RowEvidence::kValidValues || typed_row_count > 0);

@@ -6,7 +6,9 @@
 #include <algorithm>
 #include <array>
 #include <fstream>
+#include <functional>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "common/ascii.h"
 #include "common/error.h"
@@ -56,8 +58,13 @@ void CheckTableLog(fs::path directory) {
   }
 }
 
-// The files that a commit of Databricks has replaced stay in the directory until a VACUUM.
-void CheckCommitMarker(const fs::path& marker) {
+bool IsRegularFile(const fs::path& path) { return GetFileType(path) == fs::file_type::regular; }
+
+// The files that a commit of Databricks has replaced stay in the directory until a VACUUM. Throws UserError
+// if `is_selected` holds for one.
+void CheckCommitMarker(const fs::path& marker,
+                       const std::function<bool(const fs::path&)>& is_selected = IsRegularFile) {
+  if (!marker.filename().native().starts_with("_committed_")) return;
   std::ifstream file(marker);
   if (!file.is_open()) FailSourceRead(marker, {errno, std::generic_category()});
   std::string text;
@@ -67,22 +74,25 @@ void CheckCommitMarker(const fs::path& marker) {
   for (const nlohmann::json& name : commit.at("removed")) {
     if (!name.is_string()) continue;
     const fs::path path = marker.parent_path() / name.get<std::string>();
-    if (GetFileType(path) != fs::file_type::regular) continue;
+    if (!is_selected(path)) continue;
     throw UserError(
         fmt::format("{} is obsolete according to {}; remove it, or export into an empty directory",
                     path.string(), marker.filename().string()));
   }
 }
 
-// Sorted, and without markers.
-std::vector<std::string> ListNames(const fs::path& directory) {
+// Sorted, and without markers, whose paths are appended to `markers`.
+std::vector<std::string> ListNames(const fs::path& directory, std::vector<fs::path>& markers) {
   std::vector<std::string> names;
   std::error_code error;
   for (fs::directory_iterator entry(directory, error); !error && entry != fs::directory_iterator();
        entry.increment(error)) {
     const std::string name = entry->path().filename();
-    if (name.starts_with("_committed_")) CheckCommitMarker(entry->path());
-    if (!IsMarker(name)) names.push_back(name);
+    if (IsMarker(name)) {
+      markers.push_back(entry->path());
+    } else {
+      names.push_back(name);
+    }
   }
   if (error) FailSourceRead(directory, error);
   CheckTableLog(directory);
@@ -98,7 +108,8 @@ void AppendFiles(const fs::path& path, std::vector<std::string>& files) {
     files.push_back(path);
     return;
   }
-  for (const std::string& name : ListNames(path)) {
+  std::vector<fs::path> markers;
+  for (const std::string& name : ListNames(path, markers)) {
     if (name.starts_with('.')) continue;
     if (name.find('=') == std::string::npos && GetFileType(path / name) == fs::file_type::directory) {
       throw UserError(fmt::format(
@@ -107,6 +118,7 @@ void AppendFiles(const fs::path& path, std::vector<std::string>& files) {
     }
     AppendFiles(path / name, files);
   }
+  for (const fs::path& marker : markers) CheckCommitMarker(marker);
 }
 
 }  // namespace
@@ -114,7 +126,10 @@ void AppendFiles(const fs::path& path, std::vector<std::string>& files) {
 std::vector<std::string> ListSourceFiles(const fs::path& path) {
   std::vector<std::string> files;
   // A shell's `export/*` includes the markers.
-  if (IsMarker(path.filename())) return files;
+  if (IsMarker(path.filename())) {
+    CheckCommitMarker(path);
+    return files;
+  }
   AppendFiles(path, files);
   if (files.empty()) throw UserError(fmt::format("the directory {} has no files", path.string()));
   return files;
@@ -123,6 +138,7 @@ std::vector<std::string> ListSourceFiles(const fs::path& path) {
 // glob(3) would treat a directory without search permission as one without matches.
 std::vector<std::string> ExpandSourcePattern(const fs::path& pattern, const fs::path& base_directory) {
   std::vector<fs::path> paths = {base_directory / pattern.root_path()};
+  std::vector<fs::path> markers;
   for (const fs::path& component : pattern.relative_path()) {
     for (const fs::path& directory : std::exchange(paths, {})) {
       if (GetFileType(directory) != fs::file_type::directory) continue;
@@ -130,7 +146,7 @@ std::vector<std::string> ExpandSourcePattern(const fs::path& pattern, const fs::
         paths.push_back(directory / component);
         continue;
       }
-      for (const std::string& name : ListNames(directory)) {
+      for (const std::string& name : ListNames(directory, markers)) {
         if (fnmatch(component.c_str(), name.c_str(), FNM_PERIOD) == 0) paths.push_back(directory / name);
       }
     }
@@ -139,6 +155,9 @@ std::vector<std::string> ExpandSourcePattern(const fs::path& pattern, const fs::
   for (const fs::path& path : paths) {
     if (GetFileType(path) != fs::file_type::not_found) AppendFiles(path, files);
   }
+  const std::set<fs::path> selected_paths(paths.begin(), paths.end());
+  for (const fs::path& marker : markers)
+    CheckCommitMarker(marker, [&](const fs::path& path) { return selected_paths.contains(path); });
   return files;
 }
 

@@ -1,4 +1,4 @@
-"""A new export is refused if the only row of its last part equals a row that c6e175e stored."""
+"""A new export is accepted although the only row of its last part equals a row that c6e175e stored."""
 
 from released_state import restore_state
 from support import Federation, check_success

@@ -1,4 +1,4 @@
-"""After two dates are deleted, appending the first again makes the second count as already added."""
+"""After two dates are deleted, both can be appended again."""
 
 from support import Federation, check_rows, check_success
 from undated_change import FIRST, SECOND, THIRD

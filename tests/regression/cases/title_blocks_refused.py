@@ -1,4 +1,4 @@
-"""Title blocks that c6e175e skipped are refused as an earlier export."""
+"""Title blocks that c6e175e skipped are not refused as an earlier export."""
 
 from support import Federation, check_condition
 
