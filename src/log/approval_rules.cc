@@ -159,7 +159,11 @@ class ApprovalCheck {
   std::vector<std::string> ListChanges(const QueryRun& run, const std::string& organization) const {
     std::vector<std::string> changes;
     SnapshotVersions earlier = SelectRunInputs(run, query_, organization);
-    for (const auto& [table, parts] : SelectInputs(batch_, query_, organization)) {
+    SnapshotVersions current = SelectInputs(batch_, query_, organization);
+    if (!is_logged_) {
+      for (const auto& [table, parts] : earlier) current.try_emplace(table);
+    }
+    for (const auto& [table, parts] : current) {
       if (earlier[table] != parts) changes.push_back("another snapshot of " + table);
     }
     if (run.GetQuery().arguments != query_.arguments) changes.emplace_back("other arguments");

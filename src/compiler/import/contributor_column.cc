@@ -57,7 +57,7 @@ void TrackDependencies(const ContributorPlan& input, ColumnId column, const Expr
   if (!result.aliases.contains(column) &&
       (Intersects(columns, input.aliases) || Intersects(columns, input.derived_columns)))
     result.derived_columns.insert(column);
-  if (ExpressionPtr constant = input.FindConstant(definition)) result.constants[column] = std::move(constant);
+  result.constants[column] = input.ListConstants(definition);
 }
 
 // A Project or an Aggregate.
@@ -142,6 +142,20 @@ void ExtendJoin(const PlanPtr& plan, const Join& join, size_t input_index, Contr
   }
 }
 
+// Each of `calls` with each of `values` as its argument `index`.
+std::vector<ExpressionPtr> VaryArgument(const std::vector<ExpressionPtr>& calls, size_t index,
+                                        const std::vector<ExpressionPtr>& values) {
+  std::vector<ExpressionPtr> results;
+  for (const ExpressionPtr& call : calls) {
+    std::vector<ExpressionPtr> arguments = call->arguments;
+    for (const ExpressionPtr& value : values) {
+      arguments[index] = value;
+      results.push_back(ReplaceArguments(call, arguments));
+    }
+  }
+  return results;
+}
+
 }  // namespace
 
 std::set<size_t> ListIdentifierColumns(const TableDefinition& table, size_t column_index) {
@@ -163,16 +177,26 @@ bool HasChosenRows(const PlanPtr& plan, const Federation& federation) {
   });
 }
 
-ExpressionPtr ContributorPlan::FindConstant(const ExpressionPtr& expression) const {
+std::vector<ExpressionPtr> ContributorPlan::ListConstants(const ExpressionPtr& expression) const {
+  constexpr size_t kMaxConstantCount = 64;
   if (IsColumn(expression))
-    return constants.contains(expression->column) ? constants.at(expression->column) : nullptr;
-  std::vector<ExpressionPtr> arguments;
-  for (const ExpressionPtr& argument : expression->arguments) {
-    arguments.push_back(FindConstant(argument));
-    if (!arguments.back()) return nullptr;
+    return constants.contains(expression->column) ? constants.at(expression->column)
+                                                  : std::vector<ExpressionPtr>();
+  const std::vector<ExpressionPtr>& arguments = expression->arguments;
+  const bool is_case = expression->kind == ExpressionKind::kCase;
+  std::vector<ExpressionPtr> results;
+  if (!is_case) results.push_back(expression);
+  for (size_t index = 0; index < arguments.size(); ++index) {
+    if (is_case && index % 2 == 0 && index + 1 < arguments.size()) continue;
+    const std::vector<ExpressionPtr> values = ListConstants(arguments[index]);
+    if (is_case) {
+      for (const ExpressionPtr& value : values) FindOrAppend(results, value);
+    } else {
+      results = VaryArgument(results, index, values);
+    }
+    if (values.empty() || results.size() > kMaxConstantCount) return {};
   }
-  const ExpressionPtr constant = ReplaceArguments(expression, std::move(arguments));
-  return CanRelocate(constant) ? constant : nullptr;
+  return std::ranges::all_of(results, CanRelocate) ? results : std::vector<ExpressionPtr>();
 }
 
 bool ContributorPlan::CanGroupsShowAbsence(const std::vector<ExpressionPtr>& groups) const {

@@ -18,11 +18,11 @@ struct ContributorPlan {
   ColumnSet identifiers;                   // the columns that are computed from `column` or from a unique key
   bool is_selected_by_identifier = false;  // in a filter or a join condition
   ColumnSet
-      sole_identifiers;    // those of `identifiers` that cannot be a period or a category of a composite key
-  Substitution constants;  // the columns that are constant in the scan's rows
+      sole_identifiers;  // those of `identifiers` that cannot be a period or a category of a composite key
+  std::map<ColumnId, std::vector<ExpressionPtr>> constants;  // ListConstants of each column
 
-  // The value of `expression` in all rows of the scan, or null if it can vary.
-  ExpressionPtr FindConstant(const ExpressionPtr& expression) const;
+  // The few values that `expression` can have in the rows of the scan. Empty if they are unknown.
+  std::vector<ExpressionPtr> ListConstants(const ExpressionPtr& expression) const;
 
   // Whether the rows without a contributor can do so once they are grouped by `groups`.
   bool CanGroupsShowAbsence(const std::vector<ExpressionPtr>& groups) const;

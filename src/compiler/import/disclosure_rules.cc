@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <limits>
 #include <span>
 
 #include "common/error.h"
@@ -92,8 +93,11 @@ ExpressionPtr MakeEmptyGroupCondition(const ContributorPlan& rows, const std::ve
   std::vector<ExpressionPtr> equalities;
   for (size_t index = 0; index < groups.size(); ++index) {
     reads_identifier |= Intersects(GetColumns(groups[index]), rows.sole_identifiers);
-    if (const ExpressionPtr constant = rows.FindConstant(groups[index]))
-      equalities.push_back(MakePredicate(Function::kIsNotDistinctFrom, {keys[index], constant}));
+    std::vector<ExpressionPtr> matches = rows.ListConstants(groups[index]);
+    for (ExpressionPtr& match : matches)
+      match = MakePredicate(Function::kIsNotDistinctFrom, {keys[index], match});
+    if (!matches.empty())
+      equalities.push_back(matches.size() == 1 ? matches[0] : MakePredicate(Function::kOr, matches));
   }
   if (!reads_identifier) return MakeBoolean(true);
   return SimplifyOperation(MakePredicate(Function::kNot, {MakeConjunction(std::move(equalities))}));
@@ -393,8 +397,14 @@ class RuleRewriter {
           totals.AddCall({.function = function, .arguments = {magnitude}, .filter = has_contributor}, type);
       return MakeFunction(Function::kMultiply, {total, constant}, type);
     };
-    const ExpressionPtr is_shared = MakePredicate(
-        Function::kLessEqual, {scale(Function::kMax, 100), scale(Function::kSum, use.rule.max_percent)});
+    const ExpressionPtr largest = scale(Function::kMax, 100);
+    const ExpressionPtr limit = scale(Function::kSum, use.rule.max_percent);
+    ExpressionPtr is_shared = MakePredicate(Function::kLessEqual, {largest, limit});
+    // An infinite or NaN limit would admit any contributor.
+    if (type.kind == TypeKind::kDouble) {
+      const ExpressionPtr max_double = MakeConstant(std::numeric_limits<double>::max(), type);
+      is_shared = MakeConjunction({is_shared, MakePredicate(Function::kLessEqual, {limit, max_double})});
+    }
     // NULL if no contributor has a value.
     return MakePredicate(Function::kCoalesce, {is_shared, MakeBoolean(true)});
   }

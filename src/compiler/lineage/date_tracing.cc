@@ -39,6 +39,10 @@ std::vector<ExpressionPtr> LineageTracer::ReplaceDaysByPeriods(const PlanPtr& in
 bool LineageTracer::IsCalendar(ColumnId scan_id, const Source& date, bool has_key) const {
   const std::set<Source> separated = links_.ListSeparatedSources(scan_id, /*counts_matches=*/true, has_key);
   if (!separated.contains(date)) return false;
+  // An operand of a function of the date, such as a discount rate, is not matched with it.
+  JoinLinks tests = links_;
+  tests.RemoveNonlinearCallsOfAmounts();
+  if (!tests.ListSeparatedSources(scan_id, /*counts_matches=*/true, has_key).contains(date)) return false;
   // A table that is joined by a key too describes entities, and so do the tables that are joined to it.
   if (std::ranges::any_of(separated,
                           [&](const Source& source) { return graph_.IsIdentifier(source.origin); }) &&

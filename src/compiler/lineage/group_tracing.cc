@@ -208,6 +208,7 @@ IdentifiedScans LineageTracer::IdentifyScans(const PlanPtr& input, std::vector<E
   std::set<Source> grouping = ListExactSources(group_sources);
   std::map<Source, GroupSize> labeled_sources = TraceLabels(input, groups, grouping);
   TraceDigitLabels(input, groups, grouping);
+  TraceShiftedBuckets(input, groups, grouping);
   for (const Source& date : ListSeparatedDates(input, groups, grouping)) {
     grouping.insert(date);
     separated_dates_.insert(date.origin.column);

@@ -109,6 +109,54 @@ void LineageTracer::AddLabelClasses(const PlanPtr& input, const std::vector<Expr
   }
 }
 
+double LineageTracer::CountOffsets(const PlanPtr& input, const std::vector<ExpressionPtr>& groups,
+                                   const ExpressionPtr& shift, const Source& value) {
+  std::set<ColumnId> series;
+  for (const Source& source : std::views::keys(TraceValue(shift))) {
+    const Origin& origin = source.origin;
+    if (!source.IsDirect() || !graph_.IsReleasable(origin)) continue;
+    const Leaf& leaf = leaves_.at(origin.scan_id);
+    const auto is_hidden = [&](const Source& equal) { return graph_.IsHidden(equal.origin); };
+    // A calendar's days are judged as thresholds, and a lookup gives each row one offset.
+    if (!IsTemporal(FilterLeaf(leaf.plan, origin.scan_id).GetColumn(origin)->type) &&
+        std::ranges::none_of(graph_.AddEqualSources(leaf.columns, /*requires_many_values=*/false), is_hidden))
+      series.insert(origin.scan_id);
+  }
+  double row_count = 1;
+  for (const ColumnId scan_id : series) row_count *= CountFilteredRows(input, scan_id);
+  double label_count = 1;
+  for (const ExpressionPtr& group : groups) {
+    const Sources sources = TraceValue(group);
+    const auto is_label = [&](const Source& source) {
+      return source.IsDirect() && series.contains(source.origin.scan_id);
+    };
+    if (!sources.contains(value) && std::ranges::any_of(std::views::keys(sources), is_label))
+      label_count *= DescribeGroup(input, group).result_count;
+  }
+  return std::min(row_count, label_count);
+}
+
+void LineageTracer::TraceShiftedBuckets(const PlanPtr& input, const std::vector<ExpressionPtr>& groups,
+                                        std::set<Source>& grouping) {
+  const bool has_key = HasManyValuedKey(grouping);
+  for (const auto& entry : TraceValues(groups)) {
+    const Source& value = entry.first;
+    if (!graph_.IsProtected(value)) continue;
+    const auto is_hidden_offset = [&](const Source& source) {
+      return source.IsDirect() && source.origin != value.origin && graph_.IsProtected(source);
+    };
+    double boundaries_per_value = 0;
+    for (const auto& [shift, relative_width] : entry.second.GetGrids()) {
+      if (shift && std::ranges::any_of(ListExactSources(TraceValue(shift)), is_hidden_offset)) continue;
+      // Without a key, the rows before each day are an ordinary report.
+      const bool counts_series = shift && (has_key || !graph_.IsTime(value.origin));
+      boundaries_per_value +=
+          (counts_series ? CountOffsets(input, groups, shift, value) : 1) / relative_width;
+    }
+    if (boundaries_per_value >= 1) grouping.insert(value);
+  }
+}
+
 double LineageTracer::CountUnitedSeriesValues(const IdentifiedScans& scans) const {
   std::set<ColumnId> united_scans;
   for (const PlanPtr& node : ListNodes(scans.input)) {

@@ -243,6 +243,12 @@ class LineageTracer {
   // Counts the labels that a join matches with protected columns like buckets of those columns.
   void AddLabelClasses(const PlanPtr& input, const std::vector<ExpressionPtr>& groups, bool has_key,
                        GroupingShape& shape);
+  // How many offsets of `value` in the sum `shift` the other `groups` can tell apart.
+  double CountOffsets(const PlanPtr& input, const std::vector<ExpressionPtr>& groups,
+                      const ExpressionPtr& shift, const Source& value);
+  // Adds to `grouping` the protected columns whose buckets with different offsets are together too narrow.
+  void TraceShiftedBuckets(const PlanPtr& input, const std::vector<ExpressionPtr>& groups,
+                           std::set<Source>& grouping);
   // The groups of the series below a union that no test links to a private table. The union can add another
   // number of rows to each, and so move a quantile.
   double CountUnitedSeriesValues(const IdentifiedScans& scans) const;

@@ -17,6 +17,7 @@ constexpr double kInfinity = std::numeric_limits<double>::infinity();
 // Minimum bucket widths (docs/security.md). Narrow types hold ages, days and rates; wide ones hold amounts.
 constexpr size_t kMaxNarrowBits = 32;
 constexpr double kNarrowBucketSteps = 4;
+constexpr double kWideBucketSteps = 16;
 constexpr double kWideIntegerBucketWidth = 1000;
 constexpr double kWideFractionBucketWidth = 100;
 constexpr double kRatioBucketWidth = 0.01;
@@ -124,7 +125,8 @@ bool ResultCounts::HasRemainder() const {
   });
 }
 
-Resolution::Resolution(const SqlType& type) : min_bucket_width_(kWideFractionBucketWidth) {
+Resolution::Resolution(const SqlType& type)
+    : min_bucket_width_(kWideFractionBucketWidth), steps_per_bucket_(kWideBucketSteps) {
   if (type.kind == TypeKind::kVarchar) {
     min_bucket_width_ = kInfinity;
     max_prefix_length_ = kTextPrefixLength;
@@ -132,6 +134,7 @@ Resolution::Resolution(const SqlType& type) : min_bucket_width_(kWideFractionBuc
     min_bucket_width_ = kDaysPerHour;
     date_resolution_ = std::make_shared<Resolution>(ParseType("DATE"));
   } else if (IsExactType(type) && GetTypeRange(type).GetBitWidth() <= kMaxNarrowBits) {
+    steps_per_bucket_ = kNarrowBucketSteps;
     min_bucket_width_ = kNarrowBucketSteps / std::pow(10, type.scale);
   } else if (IsExactType(type)) {
     min_bucket_width_ = type.scale == 0
@@ -158,6 +161,14 @@ std::optional<Selectivity> Resolution::GetSelectivity() const {
   return AreResiduesExact() ? std::max(selectivity, std::optional(Selectivity::kUnknown)) : selectivity;
 }
 
+void Resolution::AddGrid(const BucketGrid& grid) {
+  const auto is_equal = [&](const BucketGrid& known) {
+    return known.relative_width == grid.relative_width &&
+           (known.shift && grid.shift ? AreEqual(known.shift, grid.shift) : known.shift == grid.shift);
+  };
+  if (std::ranges::none_of(grids_, is_equal)) grids_.push_back(grid);
+}
+
 void Resolution::Merge(const Resolution& other) {
   if (date_resolution_ || other.date_resolution_) {
     Resolution merged = GetDateResolution();
@@ -172,6 +183,9 @@ void Resolution::Merge(const Resolution& other) {
   split_allowance_ = std::min(split_allowance_, other.split_allowance_);
   residues_.Merge(other.residues_);
   classes_.Merge(other.classes_);
+  if (!shift_) shift_ = other.shift_;
+  steps_per_bucket_ = std::max(steps_per_bucket_, other.steps_per_bucket_);
+  for (const BucketGrid& grid : other.grids_) AddGrid(grid);
   is_rounded_ |= other.is_rounded_;
   decides_length_ |= other.decides_length_;
   if (!nonmonotonic_call_) nonmonotonic_call_ = other.nonmonotonic_call_;
@@ -210,6 +224,7 @@ Resolution Resolution::Bucket(const ExpressionPtr& call, double width) const {
   }
   Resolution result = Classify(call, kAssumedBucketCount / std::min(split_allowance_, allowance));
   result.split_allowance_ = std::min(split_allowance_, allowance);
+  result.AddGrid({std::exchange(result.shift_, nullptr), allowance * steps_per_bucket_ / kTolerance});
   return result;
 }
 
@@ -311,6 +326,7 @@ Resolution Resolution::ApplyCall(const ExpressionPtr& call, size_t argument_inde
   if (min_bucket_width_) {
     result.selection_ =
         selection_.ApplyCall(call, argument_index, operand, /*is_coarse=*/!result.min_bucket_width_);
+    if (IsCallOf(call, {Function::kAdd, Function::kSubtract})) result.shift_ = call;
     result.decides_length_ |= CanDecideLength(call, argument_index);
     if (IsCallOf(call, {Function::kAbs}) ||
         (scaling.is_repeated && (is_rounded_ || nonmonotonic_call_ || call->kind == ExpressionKind::kCase)))

@@ -34,6 +34,12 @@ class ResultCounts {
   std::vector<std::pair<ExpressionPtr, double>> counts_;
 };
 
+// The boundaries of one bucket expression.
+struct BucketGrid {
+  ExpressionPtr shift;        // the last addition or subtraction below it, or null
+  double relative_width = 1;  // in units of the width at which buckets count as exact values
+};
+
 class Resolution {
  public:
   // That of a value with few outcomes, such as a comparison.
@@ -59,6 +65,7 @@ class Resolution {
     return min_bucket_width_.value_or(std::numeric_limits<double>::infinity());
   }
   double GetSplitAllowance() const { return split_allowance_; }
+  const std::vector<BucketGrid>& GetGrids() const { return grids_; }
   double CountResidues() const { return residues_.CountCombinations(); }
   // The resolution as if a TIMESTAMP column were a DATE, for which a day is no bucket.
   Resolution GetDateResolution() const { return date_resolution_ ? *date_resolution_ : *this; }
@@ -78,6 +85,7 @@ class Resolution {
 
  private:
   bool AreResiduesExact() const;
+  void AddGrid(const BucketGrid& grid);
   Resolution Coarsen() const;
   Resolution Bucket(const ExpressionPtr& call, double width) const;
   Resolution TakeResidue(const ExpressionPtr& call, double value_count) const;
@@ -102,7 +110,10 @@ class Resolution {
   ExpressionPtr nonmonotonic_call_;
   ResultCounts bit_tests_;  // such calls whose result was tested; each can give one bit of the value
   ResultCounts
-      combined_bit_tests_;  // the same, with each CASE, AND and OR instead of the tests that it reads
+      combined_bit_tests_;         // the same, with each CASE, AND and OR instead of the tests that it reads
+  ExpressionPtr shift_;            // as in BucketGrid
+  double steps_per_bucket_ = 1;    // the shifted copies of the narrowest bucket that count as exact values
+  std::vector<BucketGrid> grids_;  // distinct
   ValueSelection selection_;
   PositionSelection positions_;
   std::shared_ptr<const Resolution> date_resolution_;  // null unless the column is a TIMESTAMP

@@ -33,6 +33,21 @@ TEST(EncodedValuesTest, AcceptsThresholds) {
     EXPECT_FALSE(IsGroupRefused(CombineTests(test))) << test;
 }
 
+TEST(EncodedValuesTest, OffsetsNarrowABucket) {
+  const auto is_refused = [](const char* groups, int offset_count) {
+    return IsRefusedAsRowLevel(
+        fmt::format("SELECT DISTINCT k, {} FROM loans, range({}) t(k)", groups, offset_count));
+  };
+  for (const char* groups : {"round(amount - 7 * k, -3)", "customer, last_day(opened - k::INTEGER)"}) {
+    EXPECT_TRUE(is_refused(groups, 31)) << groups;
+    EXPECT_FALSE(is_refused(groups, 5)) << groups;
+  }
+  for (const char* groups :
+       {"(amount + k) // 100000", "(DATE '2026-01-01' + k::INTEGER - opened) // 30",
+        "customer, week(opened), yearweek(opened), date_trunc('week', opened), month(opened)"})
+    EXPECT_FALSE(is_refused(groups, 200)) << groups;
+}
+
 TEST(EncodedValuesTest, RefusesALengthThatAValueDecides) {
   const std::string text(3000, 'x');
   for (const char* length : {"length(left('{}', amount))", "strlen(substring('{}', amount))",
