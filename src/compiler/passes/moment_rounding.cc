@@ -41,8 +41,8 @@ ExpressionPtr ComputeCastError(const ExpressionPtr& operand) {
 }  // namespace
 
 bool HasTooManyRoundedMoments(const PlanPtr& plan, PlanAnalyzer& analyzer) {
-  // Those of 28 correlations of numbered rows take 3 GiB.
-  constexpr size_t kMaxCoMomentCount = 84;
+  // Those of 30 standard deviations of numbered rows can take 3 GiB.
+  constexpr size_t kMaxCoMomentCount = 24;
   const ColumnSet sensitive_columns = FindRoundingSensitiveColumns(plan);
   size_t co_moment_count = 0;
   for (const PlanPtr& node : ListNodes(plan)) {
