@@ -80,6 +80,9 @@ std::string PrintArgumentOfExtreme(const AggregateCall& call) {
 // Whether `call` is printed without ORDER BY, for which DuckDB allocates up to 2,048 values per key and
 // group.
 bool UsesSortKey(const AggregateCall& call) {
+  // Unlike ORDER BY, create_sort_key does not normalize an INTERVAL.
+  if (std::ranges::any_of(call.arguments, [](const auto& key) { return key->type.kind == TypeKind::kOther; }))
+    return false;
   return !call.is_distinct && (call.function == Function::kFirst || call.function == Function::kList ||
                                call.function == Function::kStringAgg);
 }

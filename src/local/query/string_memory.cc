@@ -23,6 +23,8 @@ constexpr double kUnboundedLength = std::numeric_limits<double>::infinity();
 constexpr const char* kWideSpecifier = R"((%[^a-zA-Z%]*|\{[^}]*)[0-9]{5})";
 constexpr const char* kDynamicSpecifier = R"(%[^a-zA-Z%]*\*|\{[^}]*\{)";
 constexpr double kMaxNarrowWidth = 10'000;
+// Of a DOUBLE with all its digits and separators, and a precision below 100.
+constexpr double kMaxPlainNumberLength = 512;
 // std::regex recurses once per byte of a match.
 constexpr size_t kMaxInspectedFormatLength = 1024;
 // DuckDB cannot be interrupted within a vector. These limit the product of two operands' lengths, summed over
@@ -105,7 +107,10 @@ ExpressionPtr MeasurePadding(const ExpressionPtr& call) {
     return SuppressErrors(MakePredicate(Function::kRegexpMatches,
                                         {operands[0], MakeConstant(std::string(pattern), kVarcharType)}));
   };
-  const ExpressionPtr narrow_widths = MakeReal(kMaxNarrowWidth * static_cast<double>(operands.size() - 1));
+  const auto field_count = static_cast<double>(operands.size() - 1);
+  const ExpressionPtr narrow_widths =
+      MakeCase({has_specifier("[0-9]{3}"), MakeReal(kMaxNarrowWidth * field_count),
+                MakeReal(kMaxPlainNumberLength * field_count)});
   ExpressionPtr dynamic_widths = narrow_widths;
   // The last operand of printf is no width.
   for (size_t index = 1; index + (call->function == Function::kPrintf ? 1 : 0) < operands.size(); ++index) {
@@ -293,14 +298,17 @@ ExpressionPtr GuardOperands(const ExpressionPtr& expression, bool is_filter) {
 
 // DuckDB evaluates the arguments of an aggregate call also in the rows that its FILTER excludes.
 Operator GuardFilteredArguments(Operator op) {
-  auto* aggregate = std::get_if<Aggregate>(&op);
-  if (aggregate == nullptr) return op;
-  for (AggregateCall& call : aggregate->calls) {
+  const auto guard_call = [](AggregateCall& call) {
+    // The filter of a positional call stands for IGNORE NULLS.
+    if (!call.filter || HasProperty(call.function, FunctionProperty::kPositional)) return;
     for (ExpressionPtr& argument : call.arguments) {
-      if (call.filter && GetLeastBytePairLimit(argument) < kUnboundedLength)
+      if (GetLeastBytePairLimit(argument) < kUnboundedLength)
         argument = MakeCase({call.filter, argument, MakeConstant({}, argument->type)});
     }
-  }
+  };
+  if (auto* aggregate = std::get_if<Aggregate>(&op)) std::ranges::for_each(aggregate->calls, guard_call);
+  if (auto* window = std::get_if<Window>(&op))
+    std::ranges::for_each(window->calls, guard_call, &WindowCall::call);
   return op;
 }
 
