@@ -7,5 +7,5 @@
 - **Rejected.** Marks in the log would grow it with the duration of batches. Line checksums as marks would let a party test guesses of byte counts.
 - **Tests.** `audit_completeness.audit_after_restore_of_backup_during_batch`, `ledger_rollbacks.restore_*`.
 - **Cost.** A message type, and a file per organization at each party. One round trip and up to three more syncs before each batch start and each release; concurrent releases share a mark. A mark every 2 s during a batch.
-- **Second fix.** A backup from after the last mark still went unnoticed (`unpublished_ledger_marks.*`). While batches run, a file now notes two file times that no copy keeps. A coordinator that finds other times counts its ledger as lost. That costs one more synced file per batch.
-- **Limit.** A block-level snapshot keeps those times, and is then identical to the disk that a crash would have left. Like a crash, it can lack the last counts.
+- **Second fix.** A backup from after the last mark still went unnoticed (`unpublished_ledger_marks.*`). While batches run, a file now notes the ledger's creation time, which no new file keeps. A coordinator that finds another counts its ledger as lost. That costs one more synced file per batch.
+- **Limit.** A block-level snapshot, or a restore that overwrites the file in place, keeps that time, and is then identical to the disk that a crash would have left. Like a crash, it can lack the last counts.

@@ -3,6 +3,6 @@
 - **Found by** a review of the fix of bug 342, by a model.
 - **Symptom.** A query on a new column was refused while the adopted policy waited for a batch. In a loop of 17 commands over 14 adoptions, 5 of 193 `explain` also reported a different federation file.
 - **Cause.** The commands judged by the policy that ran when they started.
-- **Fix.** A refusal by `approve` or `explain`, or of a recipient, waits for an adopted policy, under which the request is repeated. Valid requests do not wait.
+- **Fix.** A refusal by `approve` or `explain`, or of a recipient, waits for an adopted policy that lifts it (bug 456), and `explain` follows a change. Valid requests do not wait.
 - **Tests.** `commands_during_adoption.*`.
-- **Cost.** While a policy waits, an invalid query exits with 3 after `--timeout`.
+- **Cost.** Such a request can exit with 3.

@@ -3,6 +3,6 @@
 - **Found by** an independent test of the clients, by a model.
 - **Symptom.** The description failed, or never matched. A Python float for a `numeric` had too many digits.
 - **Cause.** A `numeric` was always described as 1.0, and other parameters were inferred as NULL.
-- **Fix.** A column that only the fraction makes a DOUBLE is described for an integer, and inference also tries 1. A `numeric` above 38 digits that is exactly a DOUBLE becomes one.
+- **Fix.** A column that only the fraction makes a DOUBLE is described as `numeric`, and inference also tries 1. A `numeric` above 38 digits that is exactly a DOUBLE becomes one.
 - **Tests.** `placeholder_descriptions.*`.
-- **Cost.** A fractional factor of the dividend of `//` needs a cast. So does a value that changes a column's type, such as `'epoch'` in `date_part`, as before.
+- **Cost.** None. As before, a value that otherwise changes a column's type, such as `'epoch'` in `date_part`, needs a cast.

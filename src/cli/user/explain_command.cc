@@ -121,14 +121,11 @@ void RunExplain(const ExplainOptions& options) {
         DescribeSizeStatistics(AddPublisherCopies(LoadCatalog(options, client.get(), queries)), queries));
     return;
   }
-  const auto explain_queries = [&] {
-    if (client && !options.recipient.empty())
-      client->ResolveRecipient(options.recipient);  // waits for a new one
-    return ExplainQueries(LoadCatalog(options, client.get(), queries), queries, options.recipient,
-                          options.format == "json", !options.omits_advice);
-  };
-  Explanation explanation = explain_queries();
-  while (explanation.has_refusal && client && client->FollowPolicyChange()) explanation = explain_queries();
+  if (client && !options.recipient.empty())
+    client->ResolveRecipient(options.recipient);  // waits for a new one
+  const Explanation explanation =
+      ExplainQueries(LoadCatalog(options, client.get(), queries), queries, options.recipient,
+                     options.format == "json", !options.omits_advice);
   std::cout << explanation.text;
   if (explanation.has_refusal) throw CLI::RuntimeError(kExitFailure);
 }

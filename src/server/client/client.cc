@@ -56,8 +56,9 @@ struct Client::State {
     return federations.back();
   }
 
-  bool FollowPolicyChange() {
-    const auto successor = CallCoordinator(kAwaitPolicySuccessor, GetFederation().policy_hash);
+  bool FollowPolicyChange(bool waits) {
+    const auto successor =
+        CallCoordinator(waits ? kAwaitPolicySuccessor : kFindPolicySuccessor, GetFederation().policy_hash);
     const std::scoped_lock lock(federation_mutex);
     if (successor) federations.push_back(ParsePolicyDocument(*successor));
     return successor.has_value();
@@ -118,7 +119,7 @@ struct Client::State {
       try {
         return {policy, CallCompiler(kGetCatalog, {policy.policy_hash, versions, queries})};
       } catch (const UserError&) {
-        if (!FollowPolicyChange()) throw;
+        if (!FollowPolicyChange(/*waits=*/false)) throw;
       }
     }
   }
@@ -170,7 +171,7 @@ Client::~Client() = default;
 
 const Federation& Client::GetFederation() const { return state_->GetFederation(); }
 
-bool Client::FollowPolicyChange() { return state_->FollowPolicyChange(); }
+bool Client::FollowPolicyChange() { return state_->FollowPolicyChange(/*waits=*/true); }
 
 const std::string& Client::GetOrganization() const { return state_->coordinator.organization; }
 

@@ -1,5 +1,6 @@
 // Tells a state directory that was restored from a backup taken during a batch from one that a crash has
-// left. Their contents can be equal, but no copy keeps a file's status change time (format: docs/log.md).
+// left. Their contents can be equal, but a new file does not keep the ledger's creation time (format:
+// docs/log.md).
 #pragma once
 
 #include <cstdint>
@@ -24,9 +25,7 @@ class ActivityMarker {
   void SetInactive();
 
  private:
-  std::string ReadFileTimes() const;
-
-  const std::filesystem::path state_directory_;
+  const std::filesystem::path ledger_path_;
   ChecksummedStore store_;
   bool may_be_active_ = true;
 };

@@ -11,6 +11,7 @@
 #include "server/coordinator/approval_list.h"
 #include "server/coordinator/consent.h"
 #include "server/coordinator/logged_catalog.h"
+#include "server/coordinator/pending_policy.h"
 #include "server/coordinator/policy_service.h"
 #include "server/coordinator/template_review.h"
 #include "server/plans/query_screen.h"
@@ -20,18 +21,6 @@
 
 namespace tercet {
 namespace {
-
-// An approval stands across nights, so it does not wait for a late owner's first snapshot. The disclosures
-// follow from the policy; each batch repeats the row-level check with the real manifests.
-void AddPlaceholderManifests(Catalog& catalog) {
-  constexpr uint64_t kPlaceholderLength = 16;
-  for (const auto& [name, table] : catalog.federation.tables) {
-    Manifest manifest{.row_bound = RoundCountBound(0)};
-    manifest.key_bounds.resize(table.keys.size(), manifest.row_bound);
-    manifest.columns.resize(table.columns.size(), {.max_length = kPlaceholderLength});
-    for (const std::string& owner : table.owners) catalog.manifests[name].emplace(owner, manifest);
-  }
-}
 
 ApprovalReport MakeReport(const CoordinatorContext& context, const QueryPlan& plan,
                           const SnapshotVersions& versions) {
@@ -249,6 +238,7 @@ std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context,
   const CompileOptions options{
       .recipient = record.recipient,
       .defers_plan_refusals = context.federation.size_disclosure == SizeDisclosure::kApprovedQueries};
+  CheckPendingAcceptance(context, bound_queries, record.recipient);
   const BatchPlan plan = CompileScreenedBatch(catalog, bound_queries, options, context.stop_token);
 
   PublicDatabase database(Catalog{});
@@ -272,9 +262,6 @@ std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context,
       report.refusal = error.what();
     }
   }
-  // The adopted policy may permit the query.
-  if (std::ranges::any_of(reports, [](const ApprovalReport& report) { return report.refusal.has_value(); }))
-    CheckNoPendingPolicy(context);
   if (!request.is_dry_run && !record.queries.empty()) context.log.CommitRecord(record, kLogTimeout);
   return reports;
 }

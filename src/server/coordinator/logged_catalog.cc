@@ -4,6 +4,7 @@
 
 #include "catalog/policy_change.h"
 #include "server/api/request_validation.h"
+#include "server/coordinator/pending_policy.h"
 #include "server/coordinator/policy_service.h"
 
 namespace tercet {
@@ -85,7 +86,18 @@ CatalogContent LoadUserCatalog(const CoordinatorContext& context, const CatalogR
   }
   context.log.CatchUp(kLogTimeout);
   CheckCarryOvers(context, /*absent_owners=*/{}, request.queries);
+  CheckPendingAcceptance(context, request.queries, ResolveRecipient(context.federation, ""));
   return LoadCatalogContent(context, SelectVersions(context, request.versions), context.log.GetIndex());
+}
+
+void AddPlaceholderManifests(Catalog& catalog) {
+  constexpr uint64_t kPlaceholderLength = 16;
+  for (const auto& [name, table] : catalog.federation.tables) {
+    Manifest manifest{.row_bound = RoundCountBound(0)};
+    manifest.key_bounds.resize(table.keys.size(), manifest.row_bound);
+    manifest.columns.resize(table.columns.size(), {.max_length = kPlaceholderLength});
+    for (const std::string& owner : table.owners) catalog.manifests[name].emplace(owner, manifest);
+  }
 }
 
 std::vector<size_t> ListPlannedQueries(const BatchRecord& batch) {

@@ -35,4 +35,8 @@ CompileInput MakeCompileInput(const CoordinatorContext& context, const BatchReco
 // The plan that the batch was accepted with. Null if the policy or the program has changed since.
 std::shared_ptr<const BatchPlan> RecompileBatch(const CoordinatorContext& context, const BatchRecord& batch);
 
+// An approval stands across nights, so it does not wait for a late owner's first snapshot. The disclosures
+// follow from the policy; each batch repeats the row-level check with the real manifests.
+void AddPlaceholderManifests(Catalog& catalog);
+
 }  // namespace tercet

@@ -163,6 +163,11 @@ void OutputShares::RepairOutputs() {
     }
   };
   RunInParallel(outputs.size(), repair_output, kMaxConcurrentOutputs);
+  std::vector<LoggedBatch> purged_batches;
+  std::ranges::copy_if(batches, std::back_inserter(purged_batches), &LoggedBatch::is_purged);
+  RunInParallel(
+      purged_batches.size(), [&](size_t index) { RepairErrorShares(purged_batches[index]); },
+      kMaxConcurrentOutputs);
   for (const LoggedBatch& batch : batches) {
     if (!batch.IsFinished()) continue;
     RemoveUncommittedOutputs(batch);
@@ -173,18 +178,46 @@ void OutputShares::RepairOutputs() {
 SharedOutput OutputShares::LoadCommittedOutput(const LoggedBatch& batch, size_t query, bool* is_unreadable) {
   const std::string key = MakeCommittedKey(batch, query);
   if (std::optional<SharedOutput> output = ReadOutput(key, is_unreadable)) return std::move(*output);
-  const auto fetch_component = [&](int offset) {
-    const std::string& party = context_.federation.computing_parties[(*party_ + offset) % 3];
-    return CallMethod(context_.transport, context_.GetCoordinatorEndpoint(party), kRepairOutput,
-                      {batch.record->batch_id, query}, {.stop_token = context_.stop_token});
-  };
-  const SharedOutput from_previous = fetch_component(2);
-  const SharedOutput from_next = fetch_component(1);
-  SharedOutput output{from_previous.columns,
-                      SerializeShares(RepairShares(from_previous.shares, from_next.shares))};
+  SharedOutput output = FetchShares({batch.record->batch_id, query});
   store_.WriteBatchValue(batch, key, EncodeBody(output).payload.GetBytes());
   spdlog::info("event=output_repaired batch={} query={}", batch.record->batch_id, query);
   return output;
+}
+
+SharedOutput OutputShares::FetchShares(const OutputRequest& request) const {
+  const auto fetch_component = [&](int offset) {
+    const std::string& party = context_.federation.computing_parties[(*party_ + offset) % 3];
+    return CallMethod(context_.transport, context_.GetCoordinatorEndpoint(party), kRepairOutput, request,
+                      {.stop_token = context_.stop_token});
+  };
+  const SharedOutput from_previous = fetch_component(2);
+  const SharedOutput from_next = fetch_component(1);
+  return {from_previous.columns, SerializeShares(RepairShares(from_previous.shares, from_next.shares))};
+}
+
+std::optional<SharedOutput> OutputShares::ReadErrorShares(const std::string& key) const {
+  // The removal of the output may still be due.
+  if (const std::optional<SharedOutput> output = ReadOutput(key, nullptr)) return ExtractErrorShares(*output);
+  std::optional<std::string> bytes = error_classes_.ReadRestorableValue(key);
+  if (!bytes) return std::nullopt;
+  return ConvertBody<SharedOutput>(DecodeBody(Payload(std::move(*bytes))));
+}
+
+void OutputShares::RepairErrorShares(const LoggedBatch& purged_batch) {
+  for (const size_t query : purged_batch.ListQueries(QueryOutcome::Kind::kCommitted)) {
+    const std::string key = MakeCommittedKey(purged_batch, query);
+    if (ReadErrorShares(key)) continue;
+    std::optional<SharedOutput> shares;
+    try {
+      shares = FetchShares({purged_batch.record->batch_id, query, /*is_error_class=*/true});
+      error_classes_.WriteValue(key, EncodeBody(*shares).payload.GetBytes());
+    } catch (const UserError&) {
+      return;  // a purge by an earlier release kept none
+    } catch (const EnvironmentError&) {
+      if (!shares) throw;
+      return;  // the scrub repeats the write
+    }
+  }
 }
 
 std::optional<SharedOutput> OutputShares::ReadOutput(const std::string& key, bool* is_unreadable) const {
@@ -249,25 +282,20 @@ Message OutputShares::ReleaseOutput(const std::string& requester, const OutputRe
 Message OutputShares::ReleaseErrorClass(const std::string& requester, const OutputRequest& request) {
   const LoggedBatch batch = WaitForCommit(request, /*allows_purged=*/true);
   if (requester != batch.record->recipient) throw UserError(requester + " is not the batch's recipient");
-  const std::string key = MakeCommittedKey(batch, request.query);
-  SharedOutput shares;
-  if (const std::optional<SharedOutput> output = ReadOutput(key, nullptr)) {
-    shares = ExtractErrorShares(*output);  // its removal is still due
-  } else if (std::optional<std::string> bytes = error_classes_.ReadRestorableValue(key)) {
-    shares = ConvertBody<SharedOutput>(DecodeBody(Payload(std::move(*bytes))));
-  } else {
-    throw UserError(context_.organization + " has lost its shares of the error class");
-  }
-  return MakeSharesMessage(context_, marks_, batch, request.query, EgressClass::kOutputShares, shares);
+  const std::optional<SharedOutput> shares = ReadErrorShares(MakeCommittedKey(batch, request.query));
+  if (!shares) throw UserError(context_.organization + " has lost its shares of the error class");
+  return MakeSharesMessage(context_, marks_, batch, request.query, EgressClass::kOutputShares, *shares);
 }
 
 Message OutputShares::ExtractRepairComponent(const std::string& requester,
                                              const OutputRequest& request) const {
   const std::optional<int> lost_party = context_.FindParty(requester);
   if (!lost_party || lost_party == party_) throw UserError(requester + " is not another computing party");
-  const LoggedBatch batch = WaitForCommit(request);
+  const LoggedBatch batch = WaitForCommit(request, /*allows_purged=*/request.is_error_class);
+  const std::string key = MakeCommittedKey(batch, request.query);
   bool is_unreadable = false;
-  std::optional<SharedOutput> output = ReadOutput(MakeCommittedKey(batch, request.query), &is_unreadable);
+  std::optional<SharedOutput> output =
+      request.is_error_class ? ReadErrorShares(key) : ReadOutput(key, &is_unreadable);
   if (is_unreadable) throw EnvironmentError(context_.organization + " cannot read its shares of the output");
   if (!output)
     throw UserError(

@@ -47,6 +47,10 @@ class OutputShares {
   // Repairs the shares if necessary. Throws UserError if another party has lost its own too.
   SharedOutput LoadCommittedOutput(const LoggedBatch& batch, size_t query, bool* is_unreadable = nullptr);
   std::optional<SharedOutput> ReadOutput(const std::string& key, bool* is_unreadable) const;
+  std::optional<SharedOutput> ReadErrorShares(const std::string& key) const;
+  // This party's shares, from the other two. Throws as LoadCommittedOutput does.
+  SharedOutput FetchShares(const OutputRequest& request) const;
+  void RepairErrorShares(const LoggedBatch& purged_batch);
   std::vector<std::string> TakeUncheckedKeys(const LoggedBatch& batch);
   void RemoveUncommittedOutputs(const LoggedBatch& batch);
 

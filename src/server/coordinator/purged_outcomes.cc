@@ -49,7 +49,12 @@ std::optional<std::string> OpenErrorClass(const CoordinatorContext& context, con
     if (is_lost[party])
       shares[party] = RepairShares(extract_component((party + 2) % 3), extract_component((party + 1) % 3));
   }
-  return DecodeAnswer({}, OpenShares(shares)).error;
+  const ClearColumn planes = OpenShares(shares);
+  // Before format 3, an overflowed output's query had the outcome of another batch.
+  if (batch.format < 3 && planes.row_count > 0 &&
+      (planes.limbs[0] >> static_cast<int>(ErrorClass::kPartitionOverflow) & 1) != 0)
+    return std::nullopt;
+  return DecodeAnswer({}, planes).error;
 }
 
 PurgedOutcomes::PurgedOutcomes(const CoordinatorContext& context)
@@ -59,9 +64,8 @@ PurgedOutcomes::PurgedOutcomes(const CoordinatorContext& context)
 }
 
 std::vector<LoggedBatch> PurgedOutcomes::ListUnknownBatches() const {
-  // Before format 3, the error class of an overflowed output was not its query's outcome.
   return context_.ListBatches([&](const LoggedBatch& batch) {
-    return batch.is_purged && batch.format >= 3 && batch.record->recipient == context_.organization &&
+    return batch.is_purged && batch.record->recipient == context_.organization &&
            !known_keys_.contains(batch.storage_key);
   });
 }

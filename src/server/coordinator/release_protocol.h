@@ -29,8 +29,9 @@ inline std::string GetRepairLabel(const std::string& query_name) { return "repai
 struct OutputRequest {
   std::string batch_id;
   size_t query = 0;
+  bool is_error_class = false;  // for kRepairOutput: of the ExtractErrorShares of a purged output
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputRequest, batch_id, query)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputRequest, batch_id, query, is_error_class)
 
 // No call has a timeout, since its duration depends on the link. It fails with a silent connection.
 

@@ -19,6 +19,7 @@
 #include "server/coordinator/ledger_registry.h"
 #include "server/coordinator/logged_catalog.h"
 #include "server/coordinator/party_capacity.h"
+#include "server/coordinator/pending_policy.h"
 #include "server/coordinator/policy_service.h"
 #include "server/coordinator/public_segments.h"
 #include "server/coordinator/release_history.h"
@@ -177,8 +178,8 @@ class Coordinator : public Node {
                    [this](int64_t age) { return StartDecision(context_, std::chrono::nanoseconds(age)); });
     ServeWhenReady(kGetCatalog,
                    [this](const CatalogRequest& request) { return LoadUserCatalog(context_, request); });
-    ServeUnderAdoptedPolicy(
-        kApprove, [this](const ApprovalRequest& request) { return ApproveQueries(context_, request); });
+    ServeWhenReady(kApprove,
+                   [this](const ApprovalRequest& request) { return ApproveQueries(context_, request); });
     ServeWhenReady(kDescribeSizeBounds, [this](const std::vector<QueryText>& queries) {
       return size_publisher_.DescribeBounds(queries);
     });
@@ -230,8 +231,10 @@ class Coordinator : public Node {
   }
 
   void ServePolicy() {
-    ServeUnderAdoptedPolicy(kResolveRecipient,
-                            [this](const std::string& name) { return ResolveRecipient(federation_, name); });
+    ServeWhenReady(kResolveRecipient, [this](const std::string& name) {
+      CheckPendingRecipient(context_, name);
+      return ResolveRecipient(federation_, name);
+    });
     ServeWhenReady(kGetPolicyStatus, [this](NoBody) { return policy_service_.GetStatus(); });
     ServeWhenReady(kVoteForPolicy,
                    [this](const PolicyVote& vote) { return policy_service_.VoteForChange(vote); });
@@ -305,19 +308,6 @@ class Coordinator : public Node {
     ServeMethod(transport_, method, [this, handler = std::move(handler)](const RequestBody& request) {
       CheckReadiness();
       return handler(request);
-    });
-  }
-
-  // A request that is invalid under the running policy waits for an adopted one, which may permit it.
-  template <typename RequestBody, typename ResponseBody, typename Function>
-  void ServeUnderAdoptedPolicy(const Method<RequestBody, ResponseBody>& method, Function handler) {
-    ServeWhenReady(method, [this, handler = std::move(handler)](const RequestBody& request) {
-      try {
-        return handler(request);
-      } catch (const UserError&) {
-        CheckNoPendingPolicy(context_);
-        throw;
-      }
     });
   }
 

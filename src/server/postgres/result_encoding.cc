@@ -53,6 +53,27 @@ void AppendNumeric(std::string& bytes, const BigInt& value, int scale) {
   for (size_t index = digits.size(); index-- > 0;) AppendBigEndian(bytes, digits[index]);
 }
 
+// With its shortest digits.
+void AppendDoubleAsNumeric(std::string& bytes, double value) {
+  constexpr uint64_t kNanSign = 0xC000;
+  constexpr uint64_t kInfinitySign = 0xD000;
+  constexpr uint64_t kNegativeInfinitySign = 0xF000;
+  if (std::isnan(value)) return AppendBigEndian(bytes, kNanSign << 16);
+  if (std::isinf(value))
+    return AppendBigEndian(bytes, (value < 0 ? kNegativeInfinitySign : kInfinitySign) << 16);
+  std::string digits = fmt::format("{}", value);
+  int exponent = 0;
+  if (const size_t offset = digits.find('e'); offset != std::string::npos) {
+    exponent = std::stoi(digits.substr(offset + 1));
+    digits.resize(offset);
+  }
+  if (const size_t offset = digits.find('.'); offset != std::string::npos) {
+    digits.erase(offset, 1);
+    exponent -= static_cast<int>(digits.size() - offset);
+  }
+  AppendNumeric(bytes, BigInt(digits, 10) * GetPowerOfTen(std::max(exponent, 0)), std::max(-exponent, 0));
+}
+
 void AppendBinaryExactValue(std::string& bytes, const BigInt& value, const ResultColumn& column) {
   const int64_t integer = value.get_si();
   switch (column.postgres_type.oid) {
@@ -79,6 +100,7 @@ void AppendValue(std::string& bytes, const SqlValue& value, const ResultColumn& 
   } else if (!column.is_binary) {
     bytes += FormatText(value, column.type);
   } else if (const auto* real = std::get_if<double>(&value)) {
+    if (column.postgres_type.oid == TypeOid::kNumeric) return AppendDoubleAsNumeric(bytes, *real);
     AppendBigEndian(bytes, std::bit_cast<uint64_t>(*real));
   } else {
     AppendBinaryExactValue(bytes, std::get<BigInt>(value), column);

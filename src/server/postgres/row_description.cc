@@ -20,6 +20,7 @@ bool IsPlainName(const std::string& name) {
 bool CanSendValue(const SqlValue& value, const SqlType& type, const SqlType& described_type) {
   const TypeOid oid = GetResultType(described_type).oid;
   if (IsNull(value) || GetResultType(type).oid == oid) return true;
+  if (type.kind == TypeKind::kDouble) return oid == TypeOid::kNumeric;  // if CanSendType
   if (!IsIntegerOrDecimal(type) || !IsIntegerOrDecimal(described_type)) return false;
   const auto& number = std::get<BigInt>(value);
   return oid == TypeOid::kNumeric ||
@@ -27,7 +28,9 @@ bool CanSendValue(const SqlValue& value, const SqlType& type, const SqlType& des
 }
 
 // Judges a column before it has values.
-bool CanSendType(const SqlType& type, const SqlType& described_type) {
+bool CanSendType(const SqlType& type, const SqlType& described_type, bool accepts_doubles) {
+  if (type.kind == TypeKind::kDouble && GetResultType(described_type).oid == TypeOid::kNumeric)
+    return accepts_doubles;
   return GetResultType(type).oid == GetResultType(described_type).oid ||
          (IsIntegerOrDecimal(type) && CanSendValue(BigInt(0), type, described_type));
 }
@@ -35,7 +38,7 @@ bool CanSendType(const SqlType& type, const SqlType& described_type) {
 }  // namespace
 
 bool HasColumnNameParameter(std::string_view sql) {
-  bool follows_pivot = false;
+  std::vector<bool> is_in_pivot = {false};  // for each level of parentheses
   bool is_in_star_pattern = false;
   size_t depth = 0;  // of the parentheses within a list of such values
   SqlToken previous;
@@ -45,10 +48,13 @@ bool HasColumnNameParameter(std::string_view sql) {
     };
     if (token.kind == SqlToken::Kind::kParameter && (depth > 0 || is_in_star_pattern)) return true;
     if (token.Matches("(") &&
-        (depth > 0 || previous.Matches("columns") || (follows_pivot && previous.Matches("in"))))
+        (depth > 0 || previous.Matches("columns") || (is_in_pivot.back() && previous.Matches("in"))))
       ++depth;
     if (token.Matches(")") && depth > 0) --depth;
-    follows_pivot |= is_among({"pivot", "pivot_wider"});
+    if (token.Matches("(")) is_in_pivot.push_back(is_in_pivot.back());
+    if (token.Matches(")") && is_in_pivot.size() > 1) is_in_pivot.pop_back();
+    if (is_among({"pivot", "pivot_wider"})) is_in_pivot.back() = true;
+    if (is_among({"select", "where", "having", "qualify"})) is_in_pivot.back() = false;
     is_in_star_pattern = (is_in_star_pattern || previous.Matches("*")) &&
                          is_among({"not", "like", "ilike", "glob", "similar", "to"});
     previous = token;
@@ -63,7 +69,9 @@ bool MatchesDescription(const PackedRows& rows, const RowDescription& descriptio
     const std::string& described_name = description.column_names[column];
     if (name != described_name && (has_fixed_names || (IsPlainName(name) && IsPlainName(described_name))))
       return false;
-    if (!CanSendType(rows.column_types[column], description.column_types[column])) return false;
+    if (!CanSendType(rows.column_types[column], description.column_types[column],
+                     description.accepts_doubles))
+      return false;
   }
   if (rows.column_types == description.column_types) return true;
   bool can_send = true;

@@ -14,6 +14,7 @@ namespace tercet::postgres {
 struct RowDescription {
   std::vector<std::string> column_names;  // empty: NoData
   std::vector<SqlType> column_types;
+  bool accepts_doubles = false;  // in `numeric` columns, whose type may depend on a parameter's value
 };
 
 // Whether a parameter of `sql` may choose what a column holds and so its name: as a value of PIVOT, or as a

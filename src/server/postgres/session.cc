@@ -205,8 +205,10 @@ void Session::HandleDescribe(FieldReader reader) {
   }
   InferTypes(statement);
   stream_.SendMessage('t', description);
-  *statement.description =
+  RowDescription row_description =
       SendDescription(DescribeWithPlaceholders(statement), {}, statement.HasNumericParameter());
+  row_description.accepts_doubles = statement.HasNumericParameter();
+  *statement.description = std::move(row_description);
 }
 
 std::optional<RowSet> Session::DescribeWithPlaceholders(PreparedStatement& statement) {
@@ -241,7 +243,8 @@ std::optional<RowSet> Session::DescribeWithPlaceholders(PreparedStatement& state
   if (!rows || !statement.HasNumericParameter() || statement.sql.find("//") == std::string::npos) return rows;
   const std::vector<SqlType> integer_types = describe_as(TypeOid::kInt4).value_or(*rows).column_types;
   for (size_t index = 0; index < std::min(rows->column_types.size(), integer_types.size()); ++index) {
-    if (rows->column_types[index].kind == TypeKind::kDouble) rows->column_types[index] = integer_types[index];
+    if (rows->column_types[index].kind == TypeKind::kDouble && IsIntegerOrDecimal(integer_types[index]))
+      rows->column_types[index] = MakeDecimalType(38, 0);
   }
   return rows;
 }

@@ -131,7 +131,7 @@ class PlanOutline {
 
   // Whether this plan has the answer of `other` wherever that has one.
   bool CanReplace(const PlanOutline& other) const {
-    return outline_ == other.outline_ && (!has_constant_overflow_ || other.has_constant_overflow_) &&
+    return HasSameOutline(other) && (!has_constant_overflow_ || other.has_constant_overflow_) &&
            std::ranges::equal(
                result_types_, other.result_types_,
                [](const std::string& name, const std::string& other_name) {
@@ -140,7 +140,14 @@ class PlanOutline {
                });
   }
 
-  bool HasSameOutline(const PlanOutline& other) const { return outline_ == other.outline_; }
+  bool HasSameOutline(const PlanOutline& other) const {
+    // Two equal values have no more decimal digits than the lower of their scales.
+    const auto rounds_alike = [](const ValueScale& left, const ValueScale& right) {
+      const size_t digit_count = std::min(left.scale, right.scale);
+      return std::min(digit_count, left.rounded_scale) == std::min(digit_count, right.rounded_scale);
+    };
+    return outline_ == other.outline_ && std::ranges::equal(scales_, other.scales_, rounds_alike);
+  }
 
   PlanChange ClassifyChange(const PlanOutline& changed) const {
     if (!HasSameOutline(changed) ||
@@ -150,15 +157,27 @@ class PlanOutline {
   }
 
  private:
+  struct ValueScale {
+    size_t scale = SIZE_MAX;
+    size_t rounded_scale = SIZE_MAX;  // by the casts of the value
+  };
+
+  void AddScale(const json& expression) {
+    ValueScale& added = scales_.emplace_back();
+    if (GetTypeFamily(GetType(expression)) == "exact")
+      added.scale = GetScale(GetType(expression));
+    else if (const json text = FindConstantValue(expression); text.is_string())
+      added.scale = CountFractionDigits(text);
+  }
+
   json MakeCastOutline(const json& cast) {
     const json& child = cast.at("child");
     json outline = MakeOutline(child);
     const std::string family = GetTypeFamily(cast.at("return_type"));
     // A common type that would exceed 38 digits has fewer decimal ones.
-    if (const json& type = cast.at("return_type"); type.at("id") == "DECIMAL" &&
-                                                   type.at("type_info").at("width") == kMaxPrecision &&
-                                                   GetScale(type) < GetScale(GetType(child)))
-      return {family, outline, GetScale(type)};
+    if (const size_t scale = GetScale(cast.at("return_type"));
+        family == "exact" && scale < GetScale(GetType(child)))
+      scales_.back().rounded_scale = std::min(scales_.back().rounded_scale, scale);
     if (family == GetTypeFamily(GetType(child))) return outline;
     // The text of a DECIMAL depends on its scale, and that of a TIMESTAMP has a time.
     if (family == "VARCHAR" || (family == "DOUBLE" && IsRoundedTwice(child))) {
@@ -188,6 +207,12 @@ class PlanOutline {
   }
 
   json MakeOutline(const json& node) {
+    json outline = MakeNodeOutline(node);
+    if (node.contains("expression_class") && node.at("expression_class") != "BOUND_CAST") AddScale(node);
+    return outline;
+  }
+
+  json MakeNodeOutline(const json& node) {
     static const std::set<std::string> kScalarKeys = {"type", "name", "index"};
     json outline = json::array();
     if (node.is_object()) {
@@ -210,6 +235,7 @@ class PlanOutline {
 
   std::vector<std::string> result_types_;    // of the functions with an exact result, which can overflow
   std::vector<size_t> overflow_bit_counts_;  // of the arithmetic, also that among constants
+  std::vector<ValueScale> scales_;           // of all expressions but casts, operands first
   bool has_constant_overflow_ = false;
   json outline_;
 };

@@ -1,0 +1,68 @@
+#include "server/coordinator/pending_policy.h"
+
+#include <algorithm>
+
+#include "catalog/policy_change.h"
+#include "server/api/request_validation.h"
+#include "server/coordinator/logged_catalog.h"
+#include "server/coordinator/policy_service.h"
+#include "server/plans/query_screen.h"
+
+namespace tercet {
+namespace {
+
+std::optional<Federation> FindPendingPolicy(const CoordinatorContext& context) {
+  const auto document = context.log.ReadState([&](const LogState& state) -> std::optional<PolicyDocument> {
+    const PolicyChanges& changes = state.GetPolicyChanges();
+    if (!changes.IsReplaced(context.organization, context.federation.policy_hash)) return std::nullopt;
+    return changes.ListAdoptions(context.organization).back().vote.document;
+  });
+  return document ? std::optional(ParsePolicyDocument(*document)) : std::nullopt;
+}
+
+// With the latest snapshots that `policy` keeps.
+std::vector<ScreenedQuery> ScreenUnderPolicy(const CoordinatorContext& context, const Federation& policy,
+                                             const std::vector<QueryText>& queries,
+                                             const std::string& recipient) {
+  SnapshotVersions versions;
+  for (const auto& [table, parts] : SelectVersions(context)) {
+    for (const auto& [owner, version] : parts) {
+      if (KeepsSnapshots(context.federation, policy, table, owner)) versions[table][owner] = version;
+    }
+  }
+  CatalogContent content = LoadCatalogContent(context, versions, /*size_index=*/0);
+  for (auto& [table, manifests] : content.manifests) {
+    for (auto& [owner, manifest] : manifests) manifest = WidenManifest(manifest, policy.tables.at(table));
+  }
+  Catalog catalog = MakeCatalog(policy, content);
+  AddPlaceholderManifests(catalog);
+  return ScreenQueries(catalog, queries,
+                       {.recipient = recipient,
+                        .defers_plan_refusals = policy.size_disclosure == SizeDisclosure::kApprovedQueries},
+                       context.stop_token);
+}
+
+}  // namespace
+
+void CheckPendingAcceptance(const CoordinatorContext& context, const std::vector<QueryText>& queries,
+                            const std::string& recipient) {
+  const std::optional<Federation> pending = FindPendingPolicy(context);
+  if (!pending || std::ranges::count(pending->recipients, recipient) == 0) return;
+  const std::vector<ScreenedQuery> results =
+      ScreenUnderPolicy(context, context.federation, queries, recipient);
+  std::vector<QueryText> refused_queries;
+  for (size_t index = 0; index < queries.size(); ++index) {
+    if (results[index].refusal) refused_queries.push_back(queries[index]);
+  }
+  for (const ScreenedQuery& result : ScreenUnderPolicy(context, *pending, refused_queries, recipient)) {
+    if (!result.refusal) CheckNoPendingPolicy(context);
+  }
+}
+
+void CheckPendingRecipient(const CoordinatorContext& context, const std::string& recipient) {
+  if (std::ranges::count(context.federation.recipients, recipient) > 0) return;
+  const std::optional<Federation> pending = FindPendingPolicy(context);
+  if (pending && std::ranges::count(pending->recipients, recipient) > 0) CheckNoPendingPolicy(context);
+}
+
+}  // namespace tercet

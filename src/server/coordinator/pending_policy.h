@@ -1,0 +1,17 @@
+// Lets a request wait for a policy that is adopted and not running yet, if only that policy permits it.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "server/coordinator/context.h"
+
+namespace tercet {
+
+// Throws EnvironmentError if the running policy refuses one of `queries`, and the pending one does not.
+void CheckPendingAcceptance(const CoordinatorContext& context, const std::vector<QueryText>& queries,
+                            const std::string& recipient);
+// Throws EnvironmentError if only the pending policy has `recipient`.
+void CheckPendingRecipient(const CoordinatorContext& context, const std::string& recipient);
+
+}  // namespace tercet
