@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <deque>
+#include <ranges>
 #include <utility>
 
 #include "common/error.h"
@@ -39,6 +41,41 @@ void SendRowHashes(TaskDatabase& database, const SnapshotSpecification& specific
   SendFingerprints(hashes, /*removes_duplicates=*/false, section, bundles);
 }
 
+using HashCounts = std::deque<std::pair<int64_t, uint64_t>>;
+
+// Sorts `counts` by hash, and adds up those of equal hashes.
+void MergeCounts(HashCounts& counts) {
+  std::ranges::sort(counts);
+  size_t merged_count = 0;
+  for (const auto& entry : counts) {
+    if (merged_count > 0 && counts[merged_count - 1].first == entry.first) {
+      counts[merged_count - 1].second += entry.second;
+    } else {
+      counts[merged_count++] = entry;
+    }
+  }
+  counts.resize(merged_count);
+}
+
+// By section. One task gets all equal rows, so it holds only one input's hashes at a time.
+std::map<std::string, HashCounts> CountHashes(const SnapshotTaskContext& context) {
+  std::map<std::string, HashCounts> counts;
+  for (const std::filesystem::path& input : context.files.inputs) {
+    ThrowIfStopped(context.stop_token);
+    const Bundle bundle = ReadBundle(input);
+    for (auto section = bundle.begin(); section != bundle.end();
+         section = bundle.upper_bound(section->first)) {
+      HashCounts input_counts;
+      for (const int64_t hash : ReceiveFingerprints(section->first, {&bundle, 1}))
+        input_counts.emplace_back(hash, 1);
+      MergeCounts(input_counts);
+      std::ranges::copy(input_counts, std::back_inserter(counts[section->first]));
+    }
+  }
+  for (HashCounts& section_counts : std::views::values(counts)) MergeCounts(section_counts);
+  return counts;
+}
+
 bool HasNewDate(const SourceFile& file, const Snapshot& base) {
   return !base.columns.empty() && std::ranges::any_of(file.date_ranges, [&](const auto& entry) {
     const auto [first_date, last_date] = base.columns.at(entry.first).range;
@@ -68,18 +105,15 @@ TaskSummary RunHashTask(TaskDatabase& database, const SnapshotTaskContext& conte
 }
 
 TaskSummary RunCompareTask(const SnapshotTaskContext& context) {
-  std::vector<Bundle> bundles(context.files.inputs.size());
-  std::ranges::transform(context.files.inputs, bundles.begin(), ReadBundle);
-  const auto receive_sorted_hashes = [&](const std::string& section) {
-    ThrowIfStopped(context.stop_token);
-    Fingerprints hashes = ReceiveFingerprints(section, bundles);
-    std::ranges::sort(hashes);
-    return hashes;
+  std::map<std::string, HashCounts> counts = CountHashes(context);
+  const HashCounts& base_counts = counts[kBaseSection];
+  const auto is_in_base = [&](const HashCounts::value_type& entry) {
+    const auto base_entry = std::ranges::lower_bound(base_counts, entry);
+    return base_entry != base_counts.end() && base_entry->first == entry.first;
   };
-  const Fingerprints base_hashes = receive_sorted_hashes(kBaseSection);
   TaskSummary summary;
   for (size_t index = 0; index < context.specification.request.files.size(); ++index) {
-    if (!std::ranges::includes(base_hashes, receive_sorted_hashes(GetFileSection(index))))
+    if (!std::ranges::all_of(counts[GetFileSection(index)], is_in_base))
       summary.files_with_new_rows.insert(index);
   }
   return summary;

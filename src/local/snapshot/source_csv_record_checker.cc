@@ -32,14 +32,17 @@ bool IsIntegerPart(std::string_view text) {
   return !text.empty() && text.find_first_not_of(kDigits) == std::string_view::npos;
 }
 
-// Whether one space follows each separator inside the fields of `record`, and none between them.
+// Whether one space and no digit follows each separator inside the fields of `record`, and no space those
+// between them.
 bool HasOnlySeparatorsOfProse(const CsvRecord& record, const std::string& separator) {
+  const auto continues_prose = [](const auto& part) {
+    const std::string_view text(part.begin(), part.end());
+    return text.starts_with(' ') && text.find_first_not_of(" +-0123456789") == 1;
+  };
   return std::ranges::all_of(record.fields, [&](const CsvField& field) {
     return !field.text.starts_with(' ') &&
-           std::ranges::all_of(
-               std::views::split(field.text, separator) | std::views::drop(1), [](const auto& part) {
-                 return std::string_view(part.begin(), part.end()).find_first_not_of(' ') == 1;
-               });
+           std::ranges::all_of(std::views::split(field.text, separator) | std::views::drop(1),
+                               continues_prose);
   });
 }
 

@@ -286,10 +286,13 @@ class TotalFinder {
         return fmt::format("coalesce(isfinite({0}) AND abs({1} - {2}) <= 1e-9 * {0} + {3}, FALSE)", magnitude,
                            total, sum, tolerance);
       };
-      // Multiples of ten, such as account numbers, were not rounded to units.
-      const std::string tolerance = fmt::format(
-          "if({} AND bool_or(NOT is_candidate AND {} % 10 <> 0) OR bool_or(has_label), least({}, {}), 0)",
-          has_gap_, name, rounding, max_deviation);
+      // Integers in whole hundreds, such as account numbers, have no total that is rounded to units.
+      const std::string may_be_rounded =
+          table_.columns[column].type.kind == TypeKind::kInteger
+              ? fmt::format("bool_or(if(is_candidate, {0} % 10 = 0, {0} % 100 <> 0))", name)
+              : "TRUE";
+      const std::string tolerance = fmt::format("if({} AND {} OR bool_or(has_label), least({}, {}), 0)",
+                                                has_gap_, may_be_rounded, rounding, max_deviation);
       const std::string last_tolerance =
           has_likely_label_ ? fmt::format("greatest({}, if({} > 0, least({}, {} * {}), 0))", max_deviation,
                                           digits, rounding, kMaxRelativeDeviation, magnitude)

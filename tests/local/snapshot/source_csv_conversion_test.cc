@@ -374,6 +374,15 @@ TEST(CsvConversionTest, FailsATaskWhoseTemporaryCopyIsDamaged) {
   EXPECT_THROW(RunWithDatabase(directory.GetPath() / "task", {}, damage_copy), EnvironmentError);
 }
 
+TEST(CsvConversionTest, RefusesStrayQuotesAroundPaddedNumbers) {
+  EXPECT_THAT(ReadCsv(kColumns, "name,id\n\"Big, 5\nx, 6\npipe\",17\n"), HasSubstr("encloses further rows"));
+}
+
+TEST(CsvConversionTest, FindsARoundedTotalOfRoundNumbers) {
+  EXPECT_THAT(ReadCsv("a VARCHAR, b INTEGER", "a,b\nx,110\ny,220\nz,340\n,671\n"), HasSubstr("like a total"));
+  EXPECT_THAT(ReadCsv("a VARCHAR, b DOUBLE", "a,b\nx,100\ny,200\nz,400\n,701\n"), HasSubstr("like a total"));
+}
+
 TEST(CsvConversionTest, FindsATotalWhoseLabelHasNoSpace) {
   const std::string columns = "name VARCHAR, amount INTEGER";
   for (const char* label : {"GrandTotal", "GRANDTOTAL:", "Grand_Total", "sub_total"}) {
