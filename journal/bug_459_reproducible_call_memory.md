@@ -5,6 +5,6 @@
 - **Cause.** A reproducible call is printed with `ORDER BY`, for which DuckDB takes tens of kilobytes per group.
 - **Fix.** A statement that exceeds a limit runs once more, with such calls as functions of a sorted list. Both forms give the same bits.
 - **Rejected.** Always using lists. In 768 MB they handled 100,000 groups of 30 rows, but not 4 groups of 7.5 million; `ORDER BY` did the opposite.
-- **Limit.** Calls of two arguments, such as `corr`, have no such form.
+- **Limit.** Calls of two arguments, such as `corr`, have no such form (bug 475).
 - **Tests.** `ordered_call_memory.compared_floating_point_calls`, `SqlPrinterTest.BothFormsOfAReproducibleCallHaveEqualBits`.
 - **Cost.** Such a statement first fails twice.

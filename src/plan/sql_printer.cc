@@ -80,9 +80,6 @@ std::string PrintArgumentOfExtreme(const AggregateCall& call) {
 // Whether `call` is printed without ORDER BY, for which DuckDB allocates up to 2,048 values per key and
 // group.
 bool UsesSortKey(const AggregateCall& call) {
-  // Unlike ORDER BY, create_sort_key does not normalize an INTERVAL.
-  if (std::ranges::any_of(call.arguments, [](const auto& key) { return key->type.kind == TypeKind::kOther; }))
-    return false;
   return !call.is_distinct && (call.function == Function::kFirst || call.function == Function::kList ||
                                call.function == Function::kStringAgg);
 }
@@ -126,8 +123,7 @@ std::string PrintCall(AggregateCall call) {
   return text;
 }
 
-std::string PrintOverSortedList(AggregateCall call) {
-  if (!call.is_reproducible || call.arguments.size() != 1) return PrintCall(std::move(call));
+std::string PrintOverSortedList(const AggregateCall& call) {
   return fmt::format("list_aggregate(list_sort(list({}{}) FILTER (WHERE {})), '{}')",
                      call.is_distinct ? "DISTINCT " : "", PrintExpression(call.arguments.front()),
                      call.filter ? PrintExpression(call.filter) : "TRUE", GetFunctionName(call.function));
@@ -460,9 +456,23 @@ class PlanPrinter {
     Strings items = PrintExpressions(aggregate.groups);
     Strings ordinals;
     for (size_t index = 0; index < items.size(); ++index) ordinals.push_back(std::to_string(index + 1));
-    std::ranges::transform(aggregate.calls, std::back_inserter(items),
-                           sources_.uses_sorted_lists ? PrintOverSortedList : PrintCall);
-    return fmt::format("{} FROM {} GROUP BY {}", PrintSelectList(items, node.columns), inputs[0],
+    std::string source = inputs[0];
+    for (const AggregateCall& call : aggregate.calls) {
+      if (!sources_.uses_sorted_lists || !call.is_reproducible || aggregate.groups.empty()) {
+        items.push_back(PrintCall(call));
+      } else if (call.arguments.size() == 1) {
+        items.push_back(PrintOverSortedList(call));
+      } else {
+        // A window holds the states of only some partitions at a time.
+        Strings keys;
+        std::ranges::transform(aggregate.groups, std::back_inserter(keys), PrintSortKey);
+        const std::string name = QuoteIdentifier(fmt::format("group result {}", items.size()));
+        source = fmt::format("(SELECT *, {} OVER (PARTITION BY {}) AS {} FROM {})", PrintCall(call),
+                             JoinWithCommas(keys), name, source);
+        items.push_back(fmt::format("any_value({})", name));
+      }
+    }
+    return fmt::format("{} FROM {} GROUP BY {}", PrintSelectList(items, node.columns), source,
                        ordinals.empty() ? "()" : JoinWithCommas(ordinals));
   }
 

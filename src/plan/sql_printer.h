@@ -24,8 +24,9 @@ struct SqlSources {
   // Optional; asked for each node before its inputs. A relation that replaces `node`, with the types and
   // the order of node->columns.
   std::function<std::optional<std::string>(const PlanPtr& node)> get_replacement;
-  // Prints each reproducible aggregate call of one argument as a function of a sorted list, with the same
-  // result. That takes far less memory for many groups, but a large group cannot spill.
+  // Prints each grouped reproducible call as a function of a sorted list, or as a window if it has two
+  // arguments. The result is the same. That takes far less memory for many groups, but a large group cannot
+  // spill.
   bool uses_sorted_lists = false;
 };
 

@@ -69,6 +69,14 @@ TEST_F(SqlPrinterTest, BothFormsOfAReproducibleCallHaveEqualBits) {
       columns.push_back({columns.back().id + 2, kDoubleType});
     }
   }
+  for (const Function function : {kCorr, kCovarSamp, kRegrSlope, kRegrR2}) {
+    aggregate.calls.push_back({function,
+                               {value, MakeFunction(kSin, {value}, kDoubleType)},
+                               false,
+                               function == kCovarSamp ? filter : nullptr,
+                               /*is_reproducible=*/true});
+    columns.push_back({columns.back().id + 2, kDoubleType});
+  }
   const PlanPtr plan =
       MakeNode(Sort{{{MakeColumn(amount_)}}}, {MakeNode(aggregate, {scan}, columns)}, columns);
   EXPECT_EQ(connection_.QueryRows(PrintPlan(plan, {.uses_sorted_lists = true})).rows,
