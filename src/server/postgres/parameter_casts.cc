@@ -3,11 +3,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 #include <span>
 
+#include "common/ascii.h"
 #include "plan/public_database.h"
 #include "server/plans/query_screen.h"
 #include "server/postgres/parameters.h"
+#include "server/sql/sql_tokens.h"
 #include "server/sql/template_meaning.h"
 
 namespace tercet::postgres {
@@ -16,6 +19,15 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kMaxBindingCount = 512;
+// A local statement has only 5 s in all.
+constexpr IsolationLimits kLocalLimits{.cpu_time = std::chrono::seconds(1), .resident_mib = 512};
+
+bool NamesFederationTable(const Federation& federation, const std::string& sql) {
+  std::set<std::string> words;
+  for (const SqlToken& token : TokenizeSql(sql)) words.insert(ConvertToLowerCase(token.GetValue()));
+  return std::ranges::any_of(
+      federation.tables, [&](const auto& table) { return words.contains(ConvertToLowerCase(table.first)); });
+}
 
 // The types that can stand for the declared one of `literal`, the widest first.
 std::vector<std::string> ListCastTypes(TypeOid declared_type, const std::string& literal) {
@@ -109,7 +121,7 @@ std::vector<std::string> AddWideningCasts(const Federation& federation, const st
                          {"sql", sql},
                          {"cast_types", cast_types},
                          {"literals", literals}},
-                        kCompilationLimits);
+                        NamesFederationTable(federation, sql) ? kCompilationLimits : kLocalLimits);
   } catch (const UserError&) {
     return literals;  // the compilation of the statement reports it
   }
