@@ -5,4 +5,4 @@
 - **Cause.** The first had created the directory of markers, whose absence stood for an earlier release.
 - **Fix.** A marker of its own records that.
 - **Tests.** `init_of_earlier_release.*`.
-- **Cost.** In such a directory, `--policy` never replaces the file; the warning says to delete it first.
+- **Cost.** In such a directory, `--policy` replaces the file only for a returning member (bug 476); the warning says to delete it first.

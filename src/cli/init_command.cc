@@ -192,7 +192,8 @@ std::optional<Federation> LoadPolicy(const InitOptions& options) {
 
 // A repeated command must not undo what the operator has edited since, so only a policy that no earlier
 // command copied replaces another one. Retired CAs and revocations always stay.
-void CopyPolicy(Federation policy, const fs::path& directory) {
+void CopyPolicy(Federation policy, const InitOptions& options) {
+  const fs::path& directory = options.directory;
   const fs::path path = directory / kFederationFileName;
   const fs::path marker = directory / "copied_policies" / policy.policy_hash;
   std::string addresses;  // the hash omits them
@@ -200,7 +201,10 @@ void CopyPolicy(Federation policy, const fs::path& directory) {
     addresses += organization.coordinator_address + '\n';
   const fs::path earlier_release_marker = marker.parent_path() / "earlier_release";
   if (!fs::exists(marker.parent_path()) && fs::exists(path)) WriteFileAtomically(earlier_release_marker, "");
-  const bool has_unknown_copies = fs::exists(earlier_release_marker);
+  // No earlier release wrote the file of a former member, so none has copied the policy beside it.
+  const bool is_return =
+      fs::exists(GetFormerMemberFilePath(options.policy_file.parent_path(), options.organization));
+  const bool has_unknown_copies = fs::exists(earlier_release_marker) && !is_return;
   // The marker holds each list of addresses that was copied. An earlier release wrote no markers.
   const std::string separator = "--\n";
   const std::string copied_lists = fs::exists(marker) ? ReadFile(marker) + separator : "";
@@ -254,7 +258,7 @@ void InitializeOrganization(InitOptions options) {
       options.federation_file.empty() ? fs::path(kFederationFileName) : fs::absolute(options.federation_file);
   const OrganizationDirectory directory(options.directory, options.organization, options.coordinator_address,
                                         federation_file);
-  if (policy) CopyPolicy(*policy, options.directory);
+  if (policy) CopyPolicy(*policy, options);
   for (const std::string& name : options.revoked_names) directory.RevokeCredentials(name);
   const std::string member_lines =
       directory.WriteMemberFile({options.revoked_names.begin(), options.revoked_names.end()});
