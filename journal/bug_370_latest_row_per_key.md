@@ -6,7 +6,7 @@
 
 **Fix.** `extreme_row_tracing.cc` follows such tests, with their polarity, into filters, joins, calls and groups. It refuses them where `row_number() = 1` is refused: if each group lies in one partition. An `ASOF` join from known rows counts too.
 
-Removing all other rows by a list of their identifiers, `id NOT IN (...)`, still passes. It has the form of any exclusion, and belongs to bug 101.
+Removing all other rows by a list of their identifiers, `id NOT IN (...)`, still passes. That is bug 477.
 
 **Tests.** `latest_row_per_key.*`, `PickedRowsTest`.
 

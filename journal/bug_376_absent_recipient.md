@@ -4,7 +4,7 @@
 
 **Cause.** The comparison with earlier runs read only the recipient's tables in the new batch.
 
-**Fix.** A table that only the earlier run read is a changed input too (`approval_rules.cc`). Entries that were logged before the fix replay as before.
+**Fix.** A table that only the earlier run read is a changed input too (`approval_rules.cc`). The rule depends on a new field of the batch record, so earlier entries replay as before.
 
 **Tests.** `absent_recipient.*`.
 

@@ -8,4 +8,4 @@
 
 **Tests.** `rows_before_event.*`.
 
-**Cost.** A condition on the matching rows that is always true lets the latest row pass. Only the rows tell it from an ordinary one (bug 101).
+**Cost.** A condition on the matching rows that is always true lets the latest row pass. Only the rows tell it from an ordinary one (bug 477).

@@ -160,7 +160,7 @@ class ApprovalCheck {
     std::vector<std::string> changes;
     SnapshotVersions earlier = SelectRunInputs(run, query_, organization);
     SnapshotVersions current = SelectInputs(batch_, query_, organization);
-    if (!is_logged_) {
+    if (batch_.counts_absent_inputs) {
       for (const auto& [table, parts] : earlier) current.try_emplace(table);
     }
     for (const auto& [table, parts] : current) {

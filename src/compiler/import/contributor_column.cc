@@ -92,6 +92,13 @@ ContributorPlan ExtendDefinitions(const PlanPtr& plan, const ContributorPlan& in
       std::get<Project>(node.op).expressions.push_back(MakeColumn(input.column));
     }
   }
+  if (aggregate == nullptr && input.united_column) {
+    result.united_column = input.united_column;
+    if (!GetColumns(plan).contains(input.united_column->id)) {
+      node.columns.push_back(*input.united_column);
+      std::get<Project>(node.op).expressions.push_back(MakeColumn(*input.united_column));
+    }
+  }
   result.plan = MakeNode(node.op, {input.plan}, node.columns);
   return result;
 }
@@ -119,6 +126,8 @@ ContributorPlan ExtendUnion(const PlanPtr& plan, size_t input_index, const Contr
   ContributorPlan result{MakeNode(node.op, node.inputs, node.columns), added, aliases, /*has_union=*/true,
                          has_unmatched_rows};
   result.is_selected_by_identifier = input.is_selected_by_identifier;
+  const auto united = std::ranges::find_first_of(plan->columns, aliases, {}, &PlanColumn::id);
+  if (united != plan->columns.end()) result.united_column = *united;
   for (size_t column = 0; column < plan->columns.size(); ++column)
     TrackDependencies(input, plan->columns[column].id, MakeColumn(plan->inputs[input_index]->columns[column]),
                       result);

@@ -20,6 +20,8 @@ struct ContributorPlan {
   ColumnSet
       sole_identifiers;  // those of `identifiers` that cannot be a period or a category of a composite key
   std::map<ColumnId, std::vector<ExpressionPtr>> constants;  // ListConstants of each column
+  // The output of a union that equals `column` in the scan's rows, and names the other inputs' entities.
+  std::optional<PlanColumn> united_column;
 
   // The few values that `expression` can have in the rows of the scan. Empty if they are unknown.
   std::vector<ExpressionPtr> ListConstants(const ExpressionPtr& expression) const;

@@ -294,13 +294,18 @@ class RuleRewriter {
 
   PlanPtr FindPassingGroups(const Aggregate& aggregate, const PlanPtr& input, const RuleUse& use) {
     const DisclosureRule& rule = use.rule;
+    const bool shows_absence = use.rows.CanGroupsShowAbsence(aggregate.groups);
+    const bool passes_empty_groups = use.rows.has_union && !shows_absence && !aggregate.groups.empty();
+    const bool counts_other_entities =
+        passes_empty_groups && use.rows.united_column &&
+        !IsConstant(MakeEmptyGroupCondition(use.rows, aggregate.groups, aggregate.groups), 1);
     std::vector<ExpressionPtr> groups = aggregate.groups;
+    if (counts_other_entities) groups.push_back(MakeColumn(*use.rows.united_column));
     groups.push_back(MakeColumn(use.rows.column));
     AggregateBuilder contributors(groups, next_id_);
     AggregateBuilder totals(contributors.ListFirstOutputs(aggregate.groups.size()), next_id_);
     const ExpressionPtr has_contributor =
         MakePredicate(Function::kIsNotNull, {contributors.ListFirstOutputs(groups.size()).back()});
-    const bool shows_absence = use.rows.CanGroupsShowAbsence(aggregate.groups);
     const auto count_contributors = [&](const ExpressionPtr& condition) {
       return totals.AddCall({.function = Function::kCountStar, .filter = condition}, kBigintType);
     };
@@ -313,11 +318,17 @@ class RuleRewriter {
       return MakePredicate(Function::kOr, {is_enough, CompareCount(Function::kEqual, relevant_count, 0)});
     };
 
-    const bool passes_empty_groups = use.rows.has_union && !shows_absence && !aggregate.groups.empty();
     std::vector<ExpressionPtr> tests = {test_count(MakeBoolean(true), !passes_empty_groups)};
     if (passes_empty_groups) {
-      const ExpressionPtr is_released = MakeEmptyGroupCondition(
-          use.rows, aggregate.groups, totals.ListFirstOutputs(aggregate.groups.size()));
+      ExpressionPtr is_released = MakeEmptyGroupCondition(use.rows, aggregate.groups,
+                                                          totals.ListFirstOutputs(aggregate.groups.size()));
+      // A group of enough entities of the other inputs describes no single one.
+      if (counts_other_entities) {
+        const ExpressionPtr count = count_contributors(
+            MakePredicate(Function::kIsNotNull, {contributors.ListFirstOutputs(groups.size() - 1).back()}));
+        is_released = MakePredicate(Function::kOr, {is_released, CompareCount(Function::kGreaterEqual, count,
+                                                                              GetMinBranchCount(rule))});
+      }
       if (!IsConstant(is_released, 1))
         tests.push_back(MakePredicate(
             Function::kOr, {is_released, test_count(MakeBoolean(true), /*requires_contributors=*/true)}));

@@ -32,10 +32,21 @@ bool CanHaveFewRows(const PlanPtr& public_plan, PlanAnalyzer& analyzer) {
   }
 }
 
+// Whether the outputs of `plan` are all count(*) of one group, as in the NULL tests of NOT IN.
+bool HasOnlyRowCounts(const PlanPtr& plan) {
+  if (const auto* aggregate = plan->GetIf<Aggregate>()) {
+    return aggregate->groups.empty() && std::ranges::all_of(aggregate->calls, [](const AggregateCall& call) {
+             return call.function == Function::kCountStar;
+           });
+  }
+  return plan->inputs.size() == 1 && HasOnlyRowCounts(plan->inputs[0]);
+}
+
 // The public tables in the public parts of `plan` that have few rows.
 ScannedColumns ListNarrowedPublicTables(const PlanPtr& plan, PlanAnalyzer& analyzer) {
   if (analyzer.GetPlacement(plan).placement == Placement::kPublic)
-    return CanHaveFewRows(plan, analyzer) ? ListScannedColumns(plan) : ScannedColumns();
+    return !HasOnlyRowCounts(plan) && CanHaveFewRows(plan, analyzer) ? ListScannedColumns(plan)
+                                                                     : ScannedColumns();
   ScannedColumns tables;
   for (const PlanPtr& input : plan->inputs) tables.merge(ListNarrowedPublicTables(input, analyzer));
   return tables;

@@ -36,3 +36,15 @@ def case_row_number(federation: Federation) -> None:
     check_refusal(
         federation, "(FROM loans QUALIFY row_number() OVER (PARTITION BY customer ORDER BY opened) = 1)"
     )
+
+
+def case_no_later_row_under_true_condition(federation: Federation) -> None:
+    """All amounts are positive, so the condition on the later row changes nothing."""
+    condition = "later.customer = loans.customer AND later.opened > loans.opened AND later.amount > 0"
+    check_refusal(federation, f"loans WHERE NOT EXISTS (FROM loans later WHERE {condition})")
+
+
+def case_exclusion_of_earlier_rows(federation: Federation) -> None:
+    """NOT IN removes each row that has a later one."""
+    identifiers = "SELECT earlier.id FROM loans earlier JOIN loans later USING (customer)"
+    check_refusal(federation, f"loans WHERE id NOT IN ({identifiers} WHERE later.id > earlier.id)")

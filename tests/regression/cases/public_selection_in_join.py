@@ -5,16 +5,15 @@ import json
 from privacy import LOAN_POLICY, LOAN_SCHEMA
 from support import Federation, check_condition, check_success, is_refusal
 
-SCHEMA = (
-    LOAN_SCHEMA + "CREATE TABLE customers (customer BIGINT NOT NULL, is_watched BOOLEAN, threshold BIGINT);"
-)
+SCHEMA = f"""{LOAN_SCHEMA} CREATE TABLE customers (customer BIGINT NOT NULL, parent BIGINT,
+                                                   is_watched BOOLEAN, threshold BIGINT);"""
 TABLES = (
     LOAN_POLICY.replace('["b"]', '["b", "c"]')
     + '[tables.customers]\npublic = true\nunique = [["customer"]]\n'
 )
 
 
-def check_equal_bounds(federation: Federation, clauses: str) -> None:
+def check_equal_bounds(federation: Federation, clauses: str) -> list[dict]:
     """Only b has rows of customer 777, and no published bound may show that."""
     path = federation.directory / federation.write_policy(SCHEMA, TABLES, "abc")
     path.write_text('size_disclosure = "approved_queries"\n' + path.read_text())
@@ -23,7 +22,8 @@ def check_equal_bounds(federation: Federation, clauses: str) -> None:
     federation.load_table(
         "a",
         "customers",
-        """SELECT range AS customer, range = 777 AS is_watched, if(range = 777, 0, 1000000) AS threshold
+        """SELECT range AS customer, nullif(range, 0) AS parent,
+                  range = 777 AS is_watched, if(range = 777, 0, 1000000) AS threshold
            FROM range(2000)""",
     )
     for owner, row_count in (("b", 100000), ("c", 0)):
@@ -38,12 +38,13 @@ def check_equal_bounds(federation: Federation, clauses: str) -> None:
     for owner in ("b", "c"):
         result = federation.run_command("approve", query_file, organization=owner)
         if is_refusal(result, "refused"):
-            return
+            return []
         check_success(result, f"`approve` at {owner}")
     result = check_success(federation.run_command("explain", query_file, "--size-statistics"), "`explain`")
     for statistic in json.loads(result.stdout):
         bounds = statistic["bounds"]
         check_condition(bounds.get("b") == bounds.get("c"), "equal bounds at both owners", bounds)
+    return json.loads(result.stdout)
 
 
 def case_public_flag_in_disjunction(federation: Federation) -> None:
@@ -64,3 +65,10 @@ def case_computed_public_key(federation: Federation) -> None:
 def case_public_flag(federation: Federation) -> None:
     """The control."""
     check_equal_bounds(federation, "JOIN customers USING (customer) WHERE is_watched")
+
+
+def case_exclusion_by_public_keys(federation: Federation) -> None:
+    """NOT IN, with its tests for NULL, is a plain join, whose size is measured."""
+    clauses = "WHERE customer NOT IN (SELECT parent FROM customers)"
+    statistics = check_equal_bounds(federation, clauses)
+    check_condition("Join anti" in json.dumps(statistics), "a statistic of the join", statistics)

@@ -15,9 +15,14 @@ owners = ["c"]
 unique = [["customer"]]
 domains.sector = [1, 2]
 """
+JOINED_UNION_SQL = """SELECT sector, kind, sum(amount)
+                      FROM (SELECT customer, {} AS kind, amount FROM loans
+                            UNION ALL SELECT customer, 'deposit', amount FROM deposits)
+                      JOIN register USING (customer) GROUP BY ALL ORDER BY ALL"""
+COLUMN_LABEL = "replace(is_secured::VARCHAR, 'true', 'secured')"
 
 
-def check_totals(federation: Federation, label: str) -> None:
+def check_totals(federation: Federation, label: str, template: str = JOINED_UNION_SQL) -> None:
     """`label` is 'secured' for each loan."""
     federation.start_nodes(SCHEMA, TABLES)
     for owner, table, columns in (
@@ -26,10 +31,7 @@ def check_totals(federation: Federation, label: str) -> None:
         ("c", "register", "1 AS sector"),
     ):
         federation.load_table(owner, table, f"SELECT range::INT AS customer, {columns} FROM range(100)")
-    sql = f"""SELECT sector, kind, sum(amount)
-              FROM (SELECT customer, {label} AS kind, amount FROM loans
-                    UNION ALL SELECT customer, 'deposit', amount FROM deposits)
-              JOIN register USING (customer) GROUP BY ALL ORDER BY ALL"""
+    sql = template.format(label)
     expected_rows = [["1", "deposit", "1000"], ["1", "secured", "100"]]
     check_rows(federation.run_approved_sql(sql, ["b", "c"]), expected_rows)
 
@@ -51,4 +53,24 @@ def case_function_of_case(federation: Federation) -> None:
 
 def case_label_from_column(federation: Federation) -> None:
     """Only the loans show that none has the label 'deposit'."""
-    check_totals(federation, "replace(is_secured::VARCHAR, 'true', 'secured')")
+    check_totals(federation, COLUMN_LABEL)
+
+
+def case_group_of_one_depositor(federation: Federation) -> None:
+    """Above a projection without the customer, a group of one depositor alone is withheld."""
+    template = """SELECT sector, kind, sum(amount) FROM (
+                    SELECT sector, kind, amount
+                    FROM (SELECT customer, {} AS kind, amount FROM loans
+                          UNION ALL SELECT customer, 'deposit', amount FROM deposits
+                          UNION ALL SELECT customer, 'chosen', amount FROM deposits WHERE customer = 7)
+                    JOIN register USING (customer)) GROUP BY ALL ORDER BY ALL"""
+    check_totals(federation, COLUMN_LABEL, template)
+
+
+def case_union_without_contributor_column(federation: Federation) -> None:
+    """Each input is joined by itself, so the union has no column of customers."""
+    template = """SELECT sector, kind, sum(amount) FROM (
+                    SELECT sector, {} AS kind, amount FROM loans JOIN register USING (customer)
+                    UNION ALL SELECT sector, 'deposit', amount FROM deposits JOIN register USING (customer))
+                  GROUP BY ALL ORDER BY ALL"""
+    check_totals(federation, COLUMN_LABEL, template)
