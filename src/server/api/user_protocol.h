@@ -174,7 +174,7 @@ inline constexpr Method<NoBody, NoBody> kWithdrawPolicyVote{
 // if any.
 inline constexpr Method<std::string, std::optional<PolicyDocument>> kFindPolicySuccessor{
     MakeMetadataMessageType("user.find_policy_successor")};
-// Likewise, but an EnvironmentError while an adopted policy is not running yet.
+// Likewise, but an EnvironmentError while an adopted policy that changes the user's tables is pending.
 inline constexpr Method<std::string, std::optional<PolicyDocument>> kAwaitPolicySuccessor{
     MakeMetadataMessageType("user.await_policy_successor")};
 // The request is a recipient, or empty for the default.

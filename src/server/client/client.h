@@ -95,8 +95,8 @@ class Client {
   // That of the user's federation file, with the changes that were adopted before the first call, or before
   // FollowPolicyChange.
   const Federation& GetFederation() const;
-  // Waits until an adopted policy runs. Returns whether that has changed GetFederation, so that a refused
-  // request is worth repeating.
+  // Waits for an adopted policy that changes this organization's tables. Returns whether that has changed
+  // GetFederation, so that a refused request is worth repeating.
   bool FollowPolicyChange();
   const std::string& GetOrganization() const;
   // As the function of request_validation.h, under the coordinator's policy.

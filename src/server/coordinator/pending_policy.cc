@@ -4,6 +4,7 @@
 
 #include "catalog/policy_change.h"
 #include "server/api/request_validation.h"
+#include "server/api/table_layout.h"
 #include "server/coordinator/logged_catalog.h"
 #include "server/coordinator/policy_service.h"
 #include "server/plans/query_screen.h"
@@ -57,6 +58,18 @@ void CheckPendingAcceptance(const CoordinatorContext& context, const std::vector
   for (const ScreenedQuery& result : ScreenUnderPolicy(context, *pending, refused_queries, recipient)) {
     if (!result.refusal) CheckNoPendingPolicy(context);
   }
+}
+
+void CheckPendingTables(const CoordinatorContext& context) {
+  const auto list_layouts = [&](const Federation& policy) {
+    std::map<std::string, std::string> layouts;
+    for (const auto& [name, table] : policy.tables) {
+      if (CanPublish(table, context.organization)) layouts[name] = DescribeTableLayout(table);
+    }
+    return layouts;
+  };
+  const std::optional<Federation> pending = FindPendingPolicy(context);
+  if (pending && list_layouts(*pending) != list_layouts(context.federation)) CheckNoPendingPolicy(context);
 }
 
 void CheckPendingRecipient(const CoordinatorContext& context, const std::string& recipient) {

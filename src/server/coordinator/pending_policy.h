@@ -13,5 +13,8 @@ void CheckPendingAcceptance(const CoordinatorContext& context, const std::vector
                             const std::string& recipient);
 // Throws EnvironmentError if only the pending policy has `recipient`.
 void CheckPendingRecipient(const CoordinatorContext& context, const std::string& recipient);
+// Throws EnvironmentError if the pending policy changes which tables this organization delivers, or their
+// columns or keys.
+void CheckPendingTables(const CoordinatorContext& context);
 
 }  // namespace tercet

@@ -242,7 +242,7 @@ class Coordinator : public Node {
     ServeWhenReady(kFindPolicySuccessor,
                    [this](const std::string& hash) { return policy_service_.FindSuccessor(hash); });
     ServeWhenReady(kAwaitPolicySuccessor, [this](const std::string& hash) {
-      CheckNoPendingPolicy(context_);
+      CheckPendingTables(context_);
       return policy_service_.FindSuccessor(hash);
     });
     ServeWhenReady(kFindOtherPolicy, [this](const std::string& hash) {
