@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <ranges>
 #include <set>
 #include <span>
@@ -23,6 +24,8 @@ constexpr size_t kSampleRecordCount = 100;
 constexpr std::string_view kReportDateLabel =
     "(.*_)?as[_-](of|at)(_date)?|(report(ing)?|business|export|extract|run|snapshot|statement)_(date|period)|"
     "(created|exported|generated|printed)_(on|at)|date|stand|stichtag";
+// Like kReportDateLabel, but only if dates follow.
+constexpr std::array kPeriodLabels = {"period", "date_range", "from", "zeitraum"};
 
 // The most likely one is first.
 std::vector<std::string> ListSeparators(const CsvFormat& format) {
@@ -307,7 +310,8 @@ class LayoutFinder {
       return !layout_.is_header_padded && !field.is_quoted && field.text.find_first_not_of(' ') == 1;
     };
     if (TrimSpaces(fields[0].text).ends_with(':') || fields[0].text.starts_with("sep=") ||
-        (layout_.separator == "," && fields.size() > 1 && continues_sentence(fields[1])))
+        (layout_.separator == "," && fields.size() > 1 && continues_sentence(fields[1])) ||
+        IsReportPeriod(fields))
       return false;
     size_t valid_count = 0;
     size_t invalid_count = 0;
@@ -340,6 +344,20 @@ class LayoutFinder {
                                         QuoteString(NormalizeName(label)), QuoteString(kReportDateLabel));
     return value.find_first_of("0123456789") != std::string_view::npos &&
            !database_.GetConnection().QueryRows(sql).rows.empty();
+  }
+
+  // Such as `Reporting period,2026-01-01,2026-12-31,` or `Period,2026-01-01,to,2026-12-31`.
+  bool IsReportPeriod(const std::vector<CsvField>& fields) const {
+    std::vector<std::string_view> values;
+    for (const CsvField& field : fields) {
+      if (!IsBlankField(field)) values.push_back(TrimSpaces(field.text));
+    }
+    if (values.size() == 4 && (NormalizeName(values[2]) == "to" || values[2] == "bis" || values[2] == "-"))
+      values.erase(values.begin() + 2);
+    return values.size() == 3 &&
+           (std::ranges::count(kPeriodLabels, NormalizeName(values[0])) > 0 ||
+            IsReportDate(values[0], values[1])) &&
+           HasSpelling(values[1], ParseType("DATE")) && HasSpelling(values[2], ParseType("DATE"));
   }
 
   // Disregards the precision and the scale, so that a row with an invalid value is no title.

@@ -79,7 +79,8 @@ class TotalFinder {
   TotalRow FindTotalRow() {
     if (row_count_ == 0) return {};
     const TotalRow total = FindTotalOfAllRows();
-    return total.number != 0 ? total : TotalRow{FindTotalInFooter()};
+    if (total.number != 0) return total;
+    return row_count_ < kMinRowsOfUnlabeledTotal ? FindTotalOfFewRows() : TotalRow{FindTotalInFooter()};
   }
 
  private:
@@ -104,10 +105,67 @@ class TotalFinder {
     if (number == row_count_) {
       return {number,
               has_certain_label_ || has_likely_label_ ||
-                  (has_name_ ? has_gap_ && has_only_sums : (has_label_ && has_gap_) || has_only_sums)};
+                  (has_name_ ? has_gap_ && has_only_sums : (has_label_ && has_gap_) || has_only_sums) ||
+                  IsInvalidAsData()};
     }
     // The user expects a total, so its label alone raises the doubt.
     return {number == 0 && has_likely_label_ && format_.total_row == "skip" ? row_count_ : number};
+  }
+
+  // An unlabeled total of at most two rows. Such sums are frequent in data, so `--total-row skip` is
+  // required.
+  TotalRow FindTotalOfFewRows() const {
+    if (has_label_ || format_.total_row != "skip") return {};
+    if (row_count_ == 1) return HasLeadingGap() && HasOnlyZeros() ? TotalRow{1, true} : TotalRow{};
+    const Sums sums = FindSums(fmt::format(
+        "(SELECT *, FALSE AS has_label, position = {} AS is_candidate FROM {})", row_count_, rows_));
+    if (!sums.has_sum) return {};
+    // The first field may be an ID, and the ID 3 is the sum of the IDs 1 and 2.
+    if (!HasLeadingGap()) return {sums.has_only_sums ? row_count_ : 0};
+    // The total of one row has no rounding error.
+    if (row_count_ == 2 && HasOwnNumber()) return {row_count_};
+    return {row_count_, sums.has_only_sums || IsInvalidAsData()};
+  }
+
+  SqlRow ReadLastRow() const {
+    return QueryRows(fmt::format("FROM {} WHERE position = {}", rows_, row_count_))[0];
+  }
+
+  // Whether the last row has a zero, and no other value.
+  bool HasOnlyZeros() const {
+    std::vector<std::string> names;
+    names.reserve(layout_.column_fields.size());
+    for (const size_t column : std::views::keys(layout_.column_fields))
+      names.push_back(GetPositionalName(column));
+    return !QueryRows(
+                fmt::format(
+                    "SELECT 1 FROM {} WHERE position = {} AND regexp_full_match(concat({}), '0[0., ]*')",
+                    rows_, row_count_, JoinSql(names)))
+                .empty();
+  }
+
+  // Whether the last row has a word such as "Total" in a number or date column.
+  bool HasLabelInTypedColumn() const {
+    if (!has_possible_label_) return false;
+    std::vector<std::string> names = {"NULL"};
+    for (const size_t column : std::views::keys(layout_.column_fields)) {
+      const SqlType& type = table_.columns[column].type;
+      if (IsNumberType(type) || IsTemporal(type)) names.push_back(GetPositionalName(column));
+    }
+    return IsSet(QueryRows(
+        fmt::format("SELECT {} FROM (SELECT concat_ws(chr(10), {}) AS labels FROM {} WHERE position = {})",
+                    FormatMatch(kPossibleLabel), JoinSql(names), rows_, row_count_))[0][0]);
+  }
+
+  // Whether the last row violates the schema as a total does. A row that has its first field and a number of
+  // its own is more likely to be data with a missing value.
+  bool IsInvalidAsData() const {
+    if (HasLabelInTypedColumn()) return true;
+    const SqlRow row = ReadLastRow();
+    const bool lacks_required_value = std::ranges::any_of(
+        std::views::keys(layout_.column_fields),
+        [&](size_t column) { return !table_.columns[column].is_nullable && IsNull(row[column]); });
+    return lacks_required_value && (HasLeadingGap() || !HasOwnNumber());
   }
 
   // The first of the last rows that IsFooterTotal, or zero.
@@ -188,7 +246,7 @@ class TotalFinder {
 
   // Whether the last row has a number, such as an account's, that does not follow from the other rows.
   bool HasOwnNumber() const {
-    const SqlRow row = QueryRows(fmt::format("FROM {} WHERE position = {}", rows_, row_count_))[0];
+    const SqlRow row = ReadLastRow();
     return std::ranges::any_of(std::views::keys(layout_.column_fields), [&](size_t column) {
       return IsNumberType(table_.columns[column].type) && !IsNull(row[column]) &&
              ClassifyNumber(column, row_count_) == Summary::kNone;
@@ -260,7 +318,8 @@ class TotalFinder {
     const bool may_be_zero =
         has_likely_label_ ||
         (has_label_
-             ? has_possible_label_ && !has_name_
+             ? has_possible_label_ &&
+                   (!has_name_ || (has_gap_ && sums.has_only_sums) || HasLabelInTypedColumn())
              : has_gap_ && (sums.has_only_sums || (has_zero_sum && HasLeadingGap() && !HasOwnNumber())));
     sums.has_sum |= has_zero_sum && may_be_zero;
     return sums;

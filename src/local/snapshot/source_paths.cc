@@ -81,6 +81,23 @@ void CheckCommitMarker(const fs::path& marker,
   }
 }
 
+// The files of a failed transaction of Databricks, named `*-tid-ID-*`, also stay until a VACUUM.
+void CheckTransactionCommitted(const fs::path& path) {
+  constexpr std::string_view kIdPrefix = "-tid-";
+  const std::string name = path.filename();
+  const size_t prefix_offset = name.find(kIdPrefix);
+  if (prefix_offset == std::string::npos) return;
+  const size_t id_offset = prefix_offset + kIdPrefix.size();
+  const std::string id = name.substr(id_offset, name.find('-', id_offset) - id_offset);
+  const fs::path directory = path.parent_path();
+  if (!IsRegularFile(directory / ("_started_" + id)) || IsRegularFile(directory / ("_committed_" + id)))
+    return;
+  throw UserError(
+      fmt::format("{0} is part of an unfinished export, which has _started_{1} but no _committed_{1}; "
+                  "wait for that export, or remove its files if it failed",
+                  path.string(), id));
+}
+
 // Sorted, and without markers, whose paths are appended to `markers`.
 std::vector<std::string> ListNames(const fs::path& directory, std::vector<fs::path>& markers) {
   std::vector<std::string> names;
@@ -105,6 +122,7 @@ std::vector<std::string> ListNames(const fs::path& directory, std::vector<fs::pa
 
 void AppendFiles(const fs::path& path, std::vector<std::string>& files) {
   if (GetFileType(path) != fs::file_type::directory) {
+    CheckTransactionCommitted(path);
     files.push_back(path);
     return;
   }

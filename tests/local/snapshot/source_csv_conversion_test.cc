@@ -593,5 +593,43 @@ TEST(CsvConversionTest, KeepsTheValuesAtTheEndOfABuffer) {
             expected);
 }
 
+TEST(CsvConversionTest, SkipsAnUnlabeledTotalOfFewRows) {
+  const std::string columns = "id INTEGER, name VARCHAR, amount INTEGER";
+  const auto read_rows = [&](const std::string& rows) {
+    return ReadCsv(columns, "id,name,amount\n" + rows, {.total_row = "skip"});
+  };
+  EXPECT_EQ(read_rows(",,0\n"), read_rows(""));
+  EXPECT_EQ(read_rows("1,a,5\n,,5\n"), "1|a|5\n");
+  EXPECT_EQ(read_rows("1,a,5\n2,b,7\n,,12\n"), "1|a|5\n2|b|7\n");
+  EXPECT_EQ(read_rows("1,a,5\n2,b,-5\n,,0\n"), "1|a|5\n2|b|-5\n");
+  EXPECT_EQ(read_rows(",,5\n"), "NULL|NULL|5\n");
+  EXPECT_EQ(read_rows("1,a,5\n2,,5\n"), "1|a|5\n2|NULL|5\n");
+  EXPECT_EQ(read_rows("1,a,5\n2,b,7\n3,,9\n"), "1|a|5\n2|b|7\n3|NULL|9\n");
+  EXPECT_THAT(read_rows("1,a,0\n2,b,5\n3,,5\n"), HasSubstr("remove it"));
+  EXPECT_THAT(read_rows("1,a,123\n,,124\n"), HasSubstr("remove it"));
+  EXPECT_THAT(ReadCsv("a INTEGER", "a\n5\n5\n", {.total_row = "skip"}), HasSubstr("remove it"));
+  EXPECT_EQ(ReadCsv(columns, "id,name,amount\n1,a,5\n,,5\n"), "1|a|5\nNULL|NULL|5\n");
+}
+
+TEST(CsvConversionTest, SkipsATotalThatViolatesTheSchema) {
+  const std::string columns = "id INTEGER NOT NULL, amount INTEGER, rate INTEGER";
+  const std::string rows = "id,amount,rate\n11,500,2\n12,70,4\n13,30,6\n";
+  for (const char* total : {"Report Total,600,\n", "Total EUR,600,5\n", ",600,4\n"})
+    EXPECT_EQ(ReadCsv(columns, rows + total, {.total_row = "skip"}), "11|500|2\n12|70|4\n13|30|6\n") << total;
+  EXPECT_THAT(ReadCsv(columns, rows + "Total Energies,90,5\n", {.total_row = "skip"}), HasSubstr("line 5"));
+  EXPECT_THAT(ReadCsv(columns, rows + ",90,5\n", {.total_row = "skip"}), HasSubstr("\nNULL|90|5\n"));
+  EXPECT_EQ(ReadCsv(columns, "id,amount,rate\n11,5,2\n12,-5,4\nTotal EUR,0,\n", {.total_row = "skip"}),
+            "11|5|2\n12|-5|4\n");
+}
+
+TEST(CsvConversionTest, SkipsAPeriodInATitle) {
+  const std::string columns = "loan VARCHAR, opened DATE, sector VARCHAR, note VARCHAR";
+  const std::string rows = "loan,opened,sector,note\nL1,2025-01-13,a,b\n";
+  for (const char* title : {"Period,2025-01-01,2025-01-31,\n", "Statement period,2025-01-01,to,2025-01-31\n"})
+    EXPECT_EQ(ReadCsv(columns, title + rows), "L1|2025-01-13|a|b\n") << title;
+  for (const char* row : {"L0,2025-01-01,2025-01-31,\n", "Period,2025-01-01,a,\n"})
+    EXPECT_THAT(ReadCsv(columns, row + rows), HasSubstr("looks like a row")) << row;
+}
+
 }  // namespace
 }  // namespace tercet

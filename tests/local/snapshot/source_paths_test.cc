@@ -53,5 +53,20 @@ TEST(SourcePathsTest, RefusesAFileThatACommitHasRemoved) {
   EXPECT_THAT(ListSourceFiles(root), ElementsAre(root / "new.csv"));
 }
 
+TEST(SourcePathsTest, RefusesAFileOfAnUncommittedTransaction) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path& root = directory.GetPath();
+  const std::filesystem::path part = root / "part-0-tid-11-a.csv";
+  WriteFileAtomically(part, "");
+  EXPECT_THAT(ListSourceFiles(root), ElementsAre(part));
+  WriteFileAtomically(root / "_started_11", "");
+  const auto is_refused = testing::ThrowsMessage<UserError>(testing::HasSubstr("no _committed_11"));
+  EXPECT_THAT([&] { ListSourceFiles(root); }, is_refused);
+  EXPECT_THAT([&] { ListSourceFiles(part); }, is_refused);
+  EXPECT_THAT([&] { ExpandSourcePattern(root / "*.csv"); }, is_refused);
+  WriteFileAtomically(root / "_committed_11", "");
+  EXPECT_THAT(ListSourceFiles(root), ElementsAre(part));
+}
+
 }  // namespace
 }  // namespace tercet
