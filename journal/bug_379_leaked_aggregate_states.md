@@ -8,6 +8,6 @@
 - **Fix.** Generated SQL materializes such an aggregate. An extreme with `EXCLUDE` becomes two frames, and such a quantile of a `BOOLEAN` one of an integer. A limit that cannot be lowered stays. The suppression is gone.
   Only the differential test exempts its reference run, which executes random queries as written.
 - **Open.** The leak remains if the aggregate's own output is interrupted: by a cancellation, the memory limit, or an overflowing variance. A restart of the worker frees it.
-  Since the fix of bug 453, `first`, `list` and `string_agg` without `DISTINCT` are unaffected.
+  Since the fix of bug 453, `first`, `list` and `string_agg` without `DISTINCT` are unaffected, unless a `list` or `string_agg` also fails in the last attempt of bug 485.
 - **Tests.** `aggregate_state_leaks.error_above_ordered_aggregate`, `.error_under_raised_memory_limit`, and under the sanitizers `WindowPrinterTest.CallsWithHeapStatesExcludeTheCurrentRow`. Expected to fail: `aggregate_state_leaks.error_within_ordered_aggregate`.
 - **Cost.** One more copy of such an aggregate's output; not measured.

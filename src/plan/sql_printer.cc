@@ -102,8 +102,7 @@ std::string PrintWithSortKey(AggregateCall call) {
                                                         PrintExpression(call.arguments.at(1)));
 }
 
-std::string PrintCall(AggregateCall call) {
-  if (UsesSortKey(call)) return PrintWithSortKey(std::move(call));
+std::string PrintWithOrderBy(AggregateCall call) {
   if (HasProperty(call.function, FunctionProperty::kArgumentOfExtreme) && call.arguments.size() == 2)
     return PrintArgumentOfExtreme(call);
   if (call.filter && (call.function == Function::kFirstValue || call.function == Function::kLastValue))
@@ -121,6 +120,10 @@ std::string PrintCall(AggregateCall call) {
                                        JoinWithCommas(PrintExpressions(call.arguments)) + order);
   if (call.filter) text += fmt::format(" FILTER (WHERE {})", PrintExpression(call.filter));
   return text;
+}
+
+std::string PrintCall(const AggregateCall& call) {
+  return UsesSortKey(call) ? PrintWithSortKey(call) : PrintWithOrderBy(call);
 }
 
 std::string PrintOverSortedList(const AggregateCall& call) {
@@ -343,6 +346,11 @@ class PlanPrinter {
     std::string shared_name;
   };
 
+  bool ForcesOrderBy(const AggregateCall& call) const {
+    return sources_.uses_order_by_in_lists &&
+           (call.function == Function::kList || call.function == Function::kStringAgg);
+  }
+
   void CountParents(const PlanPtr& plan) {
     NodeState& state = states_[plan.get()];
     if (state.parent_count++ > 0) return;
@@ -367,8 +375,12 @@ class PlanPrinter {
     if (plan->GetIf<Window>() != nullptr || plan->GetIf<Aggregate>() != nullptr) ++state.grouping_depth;
     state.is_materialized |= state.grouping_depth >= kMaxInlinedGroupingDepth;
     // DuckDB 1.5.1 leaks the heap states of the groups that a LIMIT, an empty join or an error leaves unread.
-    if (const auto* aggregate = plan->GetIf<Aggregate>(); aggregate != nullptr && !aggregate->groups.empty())
-      state.is_materialized |= std::ranges::any_of(aggregate->calls, HasHeapState);
+    if (const auto* aggregate = plan->GetIf<Aggregate>();
+        aggregate != nullptr && !aggregate->groups.empty()) {
+      state.is_materialized |= std::ranges::any_of(aggregate->calls, [this](const AggregateCall& call) {
+        return HasHeapState(call) || ForcesOrderBy(call);
+      });
+    }
     if (state.is_materialized) state.join_depth = state.grouping_depth = 0;
   }
 
@@ -458,7 +470,9 @@ class PlanPrinter {
     for (size_t index = 0; index < items.size(); ++index) ordinals.push_back(std::to_string(index + 1));
     std::string source = inputs[0];
     for (const AggregateCall& call : aggregate.calls) {
-      if (!sources_.uses_sorted_lists || !call.is_reproducible || aggregate.groups.empty()) {
+      if (ForcesOrderBy(call)) {
+        items.push_back(PrintWithOrderBy(call));
+      } else if (!sources_.uses_sorted_lists || !call.is_reproducible || aggregate.groups.empty()) {
         items.push_back(PrintCall(call));
       } else if (call.arguments.size() == 1) {
         items.push_back(PrintOverSortedList(call));

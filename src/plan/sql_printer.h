@@ -28,6 +28,9 @@ struct SqlSources {
   // arguments. The result is the same. That takes far less memory for many groups, but a large group cannot
   // spill.
   bool uses_sorted_lists = false;
+  // Prints the list and string_agg calls of an Aggregate with ORDER BY. That takes less memory for a large
+  // group, but far more for many groups.
+  bool uses_order_by_in_lists = false;
 };
 
 // One SELECT statement. Output i has the type of plan->columns[i] and is named by GetSqlColumnName; a plan

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "common/duckdb.h"
+#include "plan/ordered_call.h"
 #include "plan/plan_formatter.h"
 
 namespace tercet {
@@ -81,6 +82,30 @@ TEST_F(SqlPrinterTest, BothFormsOfAReproducibleCallHaveEqualBits) {
       MakeNode(Sort{{{MakeColumn(amount_)}}}, {MakeNode(aggregate, {scan}, columns)}, columns);
   EXPECT_EQ(connection_.QueryRows(PrintPlan(plan, {.uses_sorted_lists = true})).rows,
             connection_.QueryRows(PrintPlan(plan)).rows);
+}
+
+TEST_F(SqlPrinterTest, BothFormsOfAnOrderedListAreEqual) {
+  connection_.Execute(
+      "CREATE TABLE t AS SELECT i % 7, nullif(hash(i) % 20, 5)::VARCHAR FROM range(300) r(i)");
+  const PlanColumn text{2, kVarcharType};
+  const PlanPtr scan = MakeNode(Scan{"t", {0, 1}}, {}, {amount_, text});
+  const ExpressionPtr value = MakeColumn(text);
+  const ExpressionPtr separator = MakeConstant(std::string(";"), kVarcharType);
+  std::vector<PlanColumn> columns = {amount_};
+  Aggregate aggregate{{MakeColumn(amount_)}};
+  for (const ExpressionPtr& filter : {ExpressionPtr(), MakePredicate(Function::kIsNull, {value})}) {
+    aggregate.calls.push_back(AttachOrder({Function::kList, {value}, false, filter}, {{value, true, true}}));
+    columns.push_back({columns.back().id + 2, ParseType("VARCHAR[]")});
+    aggregate.calls.push_back(
+        AttachOrder({Function::kStringAgg, {value, separator}, false, filter}, {{value}}));
+    columns.push_back({columns.back().id + 2, kVarcharType});
+  }
+  const PlanPtr plan =
+      MakeNode(Sort{{{MakeColumn(amount_)}}}, {MakeNode(aggregate, {scan}, columns)}, columns);
+  const std::string sql = PrintPlan(plan, {.uses_order_by_in_lists = true});
+  EXPECT_EQ(sql.find("list_sort"), std::string::npos);
+  EXPECT_NE(sql.find("MATERIALIZED"), std::string::npos);
+  EXPECT_EQ(connection_.QueryRows(sql).rows, connection_.QueryRows(PrintPlan(plan)).rows);
 }
 
 TEST_F(SqlPrinterTest, FormatsASharedNodeOnce) {

@@ -12,6 +12,7 @@
 #include "local/query/untracked_memory.h"
 #include "local/snapshot/row_validation.h"
 #include "local/snapshot/table_columns.h"
+#include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
 #include "plan/sql_printer.h"
 
@@ -114,7 +115,8 @@ class SqlTask {
     std::string query = PrintPlan(
         plan, {.get_table_source = [this](const std::string& table) { return GetTableSource(table); },
                .get_replacement = [this](const PlanPtr& node) { return GetReplacement(node); },
-               .uses_sorted_lists = uses_sorted_lists_});
+               .uses_sorted_lists = uses_sorted_lists_,
+               .uses_order_by_in_lists = uses_order_by_in_lists_});
     spdlog::debug("event=local_query sql={:?}", query);
     return query;
   }
@@ -154,6 +156,7 @@ class SqlTask {
   // Calls `run_query` with SQL for the rows of `plan`. A call that throws must have no effect.
   std::optional<QueryError> RunPlan(const PlanPtr& plan, const QueryRunner& run_query) {
     uses_sorted_lists_ = false;
+    uses_order_by_in_lists_ = false;
     const auto try_plan = [&](const PlanPtr& variant) {
       return database_.CatchQueryError([&] {
         ReserveUntrackedMemory(variant);
@@ -170,7 +173,13 @@ class SqlTask {
     });
     const std::string first_query = FormatQuery(plan);
     uses_sorted_lists_ = true;
-    return FormatQuery(guarded) == first_query ? error : try_plan(guarded);
+    if (FormatQuery(guarded) != first_query) error = try_plan(guarded);
+    if (!error || !error->is_limit_exceeded || error->message.ends_with(kBoundExceededMessage)) return error;
+    // This form comes last, because DuckDB leaks its aggregate states if it exceeds the memory limit.
+    uses_sorted_lists_ = false;
+    const std::string guarded_query = FormatQuery(guarded);
+    uses_order_by_in_lists_ = true;
+    return FormatQuery(guarded) == guarded_query ? error : try_plan(guarded);
   }
 
   // Returns false, and fails `relations`, if `plan` has a QueryError.
@@ -306,7 +315,8 @@ class SqlTask {
   RelationErrors errors_;
   std::map<PlanPtr, std::string> materialized_;  // table names
   PlanPtr sliced_scan_;                          // the node that reads only the rows of the task's slice
-  bool uses_sorted_lists_ = false;               // in the last attempt of RunPlan
+  bool uses_sorted_lists_ = false;               // in a later attempt of RunPlan
+  bool uses_order_by_in_lists_ = false;          // in the last attempt of RunPlan
 };
 
 }  // namespace

@@ -69,6 +69,12 @@ std::string GetRemedy(const Expression& call) {
   const bool reads_double = std::ranges::count(call.arguments, kDoubleType, &Expression::type) > 0;
   if (reads_double && (call.type == kVarcharType || call.function == Function::kQuantileList))
     return "write round(x, 2)::VARCHAR for a DOUBLE x, or output each number as a column of its own";
+  // The result of `list` on shares is a VARCHAR under such a cast.
+  if (call.kind == ExpressionKind::kCast && call.type.name.ends_with("[]") &&
+      call.arguments.front()->type == kVarcharType) {
+    return "across owners, a list can only be output or grouped by: write (SELECT list(x) ...) instead of "
+           "array(SELECT x ...), and apply other list expressions to one owner's columns";
+  }
   return "apply it to one owner's columns before they are joined or aggregated across owners, or declare "
          "`domains` for its columns in the federation file";
 }
