@@ -53,7 +53,7 @@ std::string PrintRenaming(const std::string& source, const std::vector<PlanColum
 // DuckDB restores a value that is a sort key from that key, which has lost the sign of -0.0.
 std::string PrintSortKey(const ExpressionPtr& key) {
   const std::string text = PrintExpression(key);
-  return key->type == kDoubleType ? fmt::format("({} + 0)", text) : text;
+  return key->type == kDoubleType || key->type.name == "FLOAT" ? fmt::format("({} + 0)", text) : text;
 }
 
 // The keys of a call with DISTINCT must be its arguments.
@@ -94,7 +94,12 @@ std::string PrintWithSortKey(AggregateCall call) {
   const std::string value = PrintExpression(call.arguments.front());
   const std::string filter =
       call.filter ? fmt::format(" FILTER (WHERE {})", PrintExpression(call.filter)) : "";
-  if (call.function == Function::kFirst) return fmt::format("arg_min_null({}, {}){}", value, key, filter);
+  if (call.function == Function::kFirst) {
+    // arg_min_null drops the sign of a FLOAT -0.0. The select list casts the result back.
+    const bool is_float = call.arguments.front()->type.name == "FLOAT";
+    return fmt::format("arg_min_null({}, {}){}", is_float ? fmt::format("CAST({} AS DOUBLE)", value) : value,
+                       key, filter);
+  }
   const std::string list =
       fmt::format("list_transform(list_sort(list({{k: {}, v: {}}}){}), lambda e: e.v)", key, value, filter);
   return call.function == Function::kList ? list

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "common/error.h"
+#include "plan/analysis/overflow.h"
 #include "plan/expression_traits.h"
 #include "plan/monotone_chain.h"
 #include "secure/expressions/date_expansion.h"
@@ -103,6 +104,23 @@ std::pair<ExpressionPtr, std::map<ColumnId, SecretValue>> BindArguments(
   return {std::make_shared<const Expression>(std::move(call)), std::move(parameters)};
 }
 
+bool IsBoundError(const ExpressionPtr& expression) {
+  return IsCallOf(expression, {Function::kError}) &&
+         expression->arguments[0]->value == SqlValue(std::string(kBoundExceededMessage));
+}
+
+ExpressionPtr RemoveBoundErrors(const ExpressionPtr& expression) {
+  return IsBoundError(expression) ? MakeConstant({}, expression->type)
+                                  : MapArguments(expression, RemoveBoundErrors);
+}
+
+// A lookup table has one failure bit for all errors of `expression`.
+ErrorClass GetLookupErrorClass(const ExpressionPtr& expression) {
+  const ExpressionPtr remainder = RemoveBoundErrors(expression);
+  return AreEqual(remainder, expression) || CanRaiseError(remainder) ? ErrorClass::kOutOfRange
+                                                                     : ErrorClass::kBoundExceeded;
+}
+
 // Each method takes a `guard`: the rows in which DuckDB would evaluate the expression, and may fail.
 class Evaluator {
  public:
@@ -119,8 +137,7 @@ class Evaluator {
       return SimplifyValue(GetColumn(call.column));
     }
     if (call.function == Function::kError) {
-      const bool exceeds_bound = call.arguments[0]->value == SqlValue(std::string(kBoundExceededMessage));
-      RecordError({}, guard, exceeds_bound ? ErrorClass::kBoundExceeded : ErrorClass::kOutOfRange);
+      RecordError({}, guard, IsBoundError(expression) ? ErrorClass::kBoundExceeded : ErrorClass::kOutOfRange);
       return MakeConstantValue({}, call.type);
     }
     if (call.function == Function::kToFixedPoint) {
@@ -215,7 +232,9 @@ class Evaluator {
         !is_selection && ChooseCircuitForm(rows_.GetShape().GetTotalRowCount()) <= CircuitForm::kCarrySkip &&
         HasLargeCircuit(*expression);
     const auto result = LookUpExpression(rows_, database_, expression, columns_, enumerates_ranges);
-    return result ? std::optional(RecordFailure(*result, guard)) : std::nullopt;
+    if (!result) return std::nullopt;
+    RecordError(result->fails, guard, GetLookupErrorClass(expression));
+    return result->value;
   }
 
   // IsTextOfRoundedDouble(call) holds.
