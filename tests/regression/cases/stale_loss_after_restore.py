@@ -4,7 +4,7 @@ import shutil
 import time
 
 from operations import SCHEMA, SUM_SQL, format_owners, get_state_directory
-from support import Federation, check_rows
+from support import Federation, check_condition, check_rows, wait_until
 
 
 def check_batch_after_restore(federation: Federation, delay_seconds: float) -> None:
@@ -13,6 +13,9 @@ def check_batch_after_restore(federation: Federation, delay_seconds: float) -> N
     query_file = federation.write_query(SUM_SQL)
     federation.approve_query(query_file, ["b"])
     directory, backup = get_state_directory(federation, "b/worker1"), federation.directory / "backup"
+    # `copytree` fails if the worker removes the delivery's run directories during the copy.
+    is_empty = wait_until(lambda: not any((directory / "runtime/runs").iterdir()), 60)
+    check_condition(is_empty, "an empty runtime/runs", "a timeout")
     shutil.copytree(directory, backup)
     federation.control_nodes("wipe", "b/worker1")
     time.sleep(5)
