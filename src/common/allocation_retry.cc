@@ -38,15 +38,23 @@ bool HasMemoryForSmallAllocation() {
   return is_allocated;
 }
 
+// Returns false once the shortage has outlasted kShortageTimeout.
+bool WaitForMemory() {
+  Clock::time_point deadline = Clock::now() + kShortageTimeout;
+  while (!HasMemoryForSmallAllocation()) {
+    if (HasLoweredLimit()) deadline = Clock::now() + kShortageTimeout;
+    if (Clock::now() > deadline) return false;
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+  return true;
+}
+
 // `operator new` calls it after each failure, and tries again if it returns. It is not told the size.
 void HandleFailedAllocation() {
   thread_local int attempt_count = 0;
-  Clock::time_point deadline = Clock::now() + kShortageTimeout;
-  while (!HasMemoryForSmallAllocation()) {
+  if (!HasMemoryForSmallAllocation()) {
     attempt_count = 0;
-    if (HasLoweredLimit()) deadline = Clock::now() + kShortageTimeout;
-    if (Clock::now() > deadline) throw std::bad_alloc();
-    std::this_thread::sleep_for(kRetryInterval);
+    if (!WaitForMemory()) throw std::bad_alloc();
   }
   if (++attempt_count < kMaxAttemptCount) return;
   attempt_count = 0;
@@ -59,6 +67,18 @@ void RetrySmallAllocations() {
   initial_data_limit = GetSoftLimit(RLIMIT_DATA);
   initial_address_space_limit = GetSoftLimit(RLIMIT_AS);
   std::set_new_handler(HandleFailedAllocation);
+}
+
+using Destructor = void (*)(void*);
+int RegisterWithGlibc(Destructor destructor, void* object, void* library) __asm__("__cxa_thread_atexit_impl");
+
+// Replaces the C++ runtime's function, which a thread calls at its first use of a thread_local object, also
+// in libraries. glibc aborts if it cannot allocate the destructor's list entry.
+int RegisterThreadDestructor(Destructor destructor, void* object,
+                             void* library) __asm__("__cxa_thread_atexit");
+int RegisterThreadDestructor(Destructor destructor, void* object, void* library) {
+  WaitForMemory();
+  return RegisterWithGlibc(destructor, object, library);
 }
 
 }  // namespace tercet

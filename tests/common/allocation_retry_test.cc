@@ -1,0 +1,61 @@
+#include "common/allocation_retry.h"
+
+#include <gtest/gtest.h>
+#include <sys/resource.h>
+
+#include <chrono>
+#include <cstdlib>
+#include <latch>
+#include <string>
+#include <thread>
+
+// AddressSanitizer's allocator ends the process instead of returning null.
+#ifndef __SANITIZE_ADDRESS__
+
+namespace tercet {
+namespace {
+
+// Returns the last allocation of a list that holds all free memory.
+void* AllocateAllMemory() {
+  void* list = nullptr;
+  for (size_t byte_count = 1024; byte_count > 0; byte_count -= sizeof(void*)) {
+    while (void* memory = std::malloc(byte_count)) {
+      *static_cast<void**>(memory) = list;
+      list = memory;
+    }
+  }
+  return list;
+}
+
+// Returns 0 if a thread initialized a thread_local object during a shortage of 200 ms.
+int UseThreadLocalWithoutMemory() {
+  RetrySmallAllocations();
+  rlimit limit{};
+  getrlimit(RLIMIT_DATA, &limit);
+  std::latch shortage_start(1);
+  void* volatile allocations = nullptr;
+  std::string result;
+  std::thread thread([&] {
+    const rlimit lowered_limit{4096, limit.rlim_max};
+    setrlimit(RLIMIT_DATA, &lowered_limit);
+    allocations = AllocateAllMemory();
+    shortage_start.count_down();
+    thread_local std::string text;
+    result = text.append("value");
+  });
+  shortage_start.wait();
+  std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  setrlimit(RLIMIT_DATA, &limit);
+  thread.join();
+  return result == "value" ? 0 : 1;
+}
+
+TEST(AllocationRetryDeathTest, ThreadLocalObjectWaitsForMemory) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(std::_Exit(UseThreadLocalWithoutMemory()), testing::ExitedWithCode(0), "");
+}
+
+}  // namespace
+}  // namespace tercet
+
+#endif
