@@ -26,6 +26,10 @@ constexpr std::string_view kReportDateLabel =
     "(created|exported|generated|printed)_(on|at)|date|stand|stichtag";
 // Like kReportDateLabel, but only if dates follow.
 constexpr std::array kPeriodLabels = {"period", "date_range", "from", "zeitraum"};
+// Like kReportDateLabel, but only if the value matches kYearOrMonth.
+constexpr std::string_view kReportYearLabel =
+    "((fiscal|financial|calendar|tax|report(ing)?)_)?(year|month|period)|fy|jahr|monat";
+constexpr std::string_view kYearOrMonth = "(19|20)[0-9]{2}(-?(0[1-9]|1[0-2]))?";
 
 // The most likely one is first.
 std::vector<std::string> ListSeparators(const CsvFormat& format) {
@@ -330,6 +334,7 @@ class LayoutFinder {
     const size_t value_count = fields.size() - std::ranges::count_if(fields, IsBlankField);
     const bool is_pair = value_count == 2 && !IsBlankField(fields[0]) && !IsBlankField(fields[1]);
     if (is_pair && IsReportDate(fields[0].text, fields[1].text)) return false;
+    if (is_pair && fields.size() > 2 && IsReportYear(fields[0].text, fields[1].text)) return false;
     // Such as `Branch,12,,` above a blank line.
     const bool is_labeled_value = is_pair && !is_adjacent_to_header && valid_count == 1 &&
                                   fields.size() > 2 &&
@@ -344,6 +349,15 @@ class LayoutFinder {
                                         QuoteString(NormalizeName(label)), QuoteString(kReportDateLabel));
     return value.find_first_of("0123456789") != std::string_view::npos &&
            !database_.GetConnection().QueryRows(sql).rows.empty();
+  }
+
+  // Such as `Year,2026` or `Period,202612`.
+  bool IsReportYear(std::string_view label, std::string_view value) const {
+    const std::string sql =
+        fmt::format("SELECT 1 WHERE regexp_full_match({}, {}) AND regexp_full_match({}, {})",
+                    QuoteString(NormalizeName(label)), QuoteString(kReportYearLabel),
+                    QuoteString(TrimSpaces(value)), QuoteString(kYearOrMonth));
+    return !database_.GetConnection().QueryRows(sql).rows.empty();
   }
 
   // Such as `Reporting period,2026-01-01,2026-12-31,` or `Period,2026-01-01,to,2026-12-31`.

@@ -99,8 +99,13 @@ void CsvRecordChecker::CheckSurplusFields() const {
   if (first_field_count_ <= field_columns_.size()) return;
   const bool may_be_last_value = field_columns_.back() == nullptr || field_columns_.back()->is_nullable ||
                                  (IsTextField(field_columns_.size() - 1) && !has_null_surplus_field_);
-  if (may_be_last_value && (!has_unsplit_record_ || record_count_ == 1))
-    FailFieldCount(first_line_number_, first_field_count_);
+  if (!may_be_last_value || (has_unsplit_record_ && record_count_ > 1)) return;
+  if (!file_.csv_format.has_no_header) FailFieldCount(first_line_number_, first_field_count_);
+  // No header can declare the surplus fields, but --escape states that the exporter quotes its values.
+  if (file_.csv_format.escape == "\"") return;
+  FailFieldCount(
+      first_line_number_, first_field_count_,
+      "; if every row ends with the separator and no unquoted value contains it, state --escape '\"'");
 }
 
 // In a file without quoting, one value may start with a quote and a later one end with it.
@@ -250,15 +255,17 @@ bool CsvRecordChecker::IsTextField(size_t field) const {
   return field_columns_[field] == nullptr || field_columns_[field]->type.kind == TypeKind::kVarchar;
 }
 
-void CsvRecordChecker::FailFieldCount(uint64_t line_number, size_t field_count) const {
+void CsvRecordChecker::FailFieldCount(uint64_t line_number, size_t field_count,
+                                      std::string_view message_suffix) const {
   throw CsvSyntaxError(
-      fmt::format("{}: line {} has {} field{} separated by {:?}, but the {} has {}; {}", file_.path,
+      fmt::format("{}: line {} has {} field{} separated by {:?}, but the {} has {}; {}{}", file_.path,
                   line_number, field_count, field_count == 1 ? "" : "s", layout_.separator,
                   file_.csv_format.has_no_header ? "table" : "header", field_columns_.size(),
                   field_count > field_columns_.size()
                       ? "quote each value that contains the separator, remove the surplus fields or add them "
                         "to the header, or state another --separator"
-                      : "complete or remove the line, or quote each value that contains a line break"),
+                      : "complete or remove the line, or quote each value that contains a line break",
+                  message_suffix),
       line_number);
 }
 

@@ -34,7 +34,8 @@ class CsvRecordChecker {
   bool MayBeSplitNumber(const CsvRecord& record, size_t field) const;
   bool MayBeSplitText(const CsvRecord& record, size_t field) const;
   bool IsTextField(size_t field) const;
-  [[noreturn]] void FailFieldCount(uint64_t line_number, size_t field_count) const;
+  [[noreturn]] void FailFieldCount(uint64_t line_number, size_t field_count,
+                                   std::string_view message_suffix = {}) const;
   [[noreturn]] void FailStrayQuote(uint64_t line_number) const;
 
   const SourceFile& file_;

@@ -622,6 +622,16 @@ TEST(CsvConversionTest, SkipsATotalThatViolatesTheSchema) {
             "11|5|2\n12|-5|4\n");
 }
 
+TEST(CsvConversionTest, SkipsAYearInATitle) {
+  const std::string columns = "a VARCHAR, n INTEGER, b VARCHAR";
+  const std::string rows = "a,n,b\nx,1,y\n";
+  for (const char* title : {"Year,2025,\n", "Loans,,\nFiscal Year,1999,\n", "Period,202512,\n"})
+    EXPECT_EQ(ReadCsv(columns, title + rows), "x|1|y\n") << title;
+  for (const char* row : {"Ann,2025,\n", "Year,365,\n", "Year,2025,z\n", "Year,2025.50,\n"})
+    EXPECT_THAT(ReadCsv(columns, row + rows), HasSubstr("looks like a row")) << row;
+  EXPECT_THAT(ReadCsv("a VARCHAR, n INTEGER", "Year,2025\na,n\nx,1\n"), HasSubstr("looks like a row"));
+}
+
 TEST(CsvConversionTest, SkipsAPeriodInATitle) {
   const std::string columns = "loan VARCHAR, opened DATE, sector VARCHAR, note VARCHAR";
   const std::string rows = "loan,opened,sector,note\nL1,2025-01-13,a,b\n";
