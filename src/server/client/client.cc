@@ -250,8 +250,7 @@ std::vector<ApprovalReport> Client::Approve(const ApprovalRequest& request, Cloc
 }
 
 std::vector<std::vector<SizeBoundInfo>> Client::DescribeSizeBounds(const std::vector<QueryText>& queries) {
-  return state_->RetryCall(
-      [&] { return CallMethod(state_->transport, state_->coordinator, kDescribeSizeBounds, queries, {}); });
+  return state_->CallCompiler(kDescribeSizeBounds, queries);
 }
 
 std::vector<std::string> Client::Revoke(const std::vector<QueryText>& queries, const std::string& recipient,
