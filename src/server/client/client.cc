@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <atomic>
 #include <deque>
 #include <mutex>
 #include <thread>
@@ -101,13 +102,28 @@ struct Client::State {
     const auto call_method = [&](const CallOptions& options) {
       response = CallMethod(transport, coordinator, method, request, options);
     };
+    const Clock::time_point start_time = Clock::now();
+    std::atomic<Clock::time_point> last_probe_time = start_time;
     const auto probe_coordinator = [&](const CallOptions& options) {
-      if (SleepFor(kProbeInterval, options.stop_token))
-        CallMethod(transport, coordinator, kListLiveWorkers, nullptr, options);
+      if (!SleepFor(kProbeInterval, options.stop_token)) return;
+      CallMethod(transport, coordinator, kListLiveWorkers, nullptr, options);
+      last_probe_time = Clock::now();
     };
-    RetryCall(
-        [&] { CallWhileResponsive(call_method, probe_coordinator, std::max(timeout, kMinCallTimeout)); },
-        Clock::now() + timeout);
+    const auto run_attempt = [&] {
+      CallWhileResponsive(call_method, probe_coordinator, std::max(timeout, kMinCallTimeout));
+    };
+    try {
+      run_attempt();
+    } catch (const StallError&) {
+      throw;
+    } catch (const EnvironmentError&) {
+      // An attempt that outlasted the coordinator's own timeouts was working until its last probe.
+      const Clock::time_point probe_time = last_probe_time;
+      const Clock::time_point deadline =
+          (probe_time - start_time > kMinCallTimeout ? probe_time : start_time) + timeout;
+      if (Clock::now() >= deadline) throw;
+      RetryCall(run_attempt, deadline);
+    }
     return response;
   }
 

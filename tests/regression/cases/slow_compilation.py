@@ -44,3 +44,25 @@ def case_commands_outlast_timeout(federation: Federation) -> None:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(process_id, signal.SIGCONT)
             check_success(future.result(), f"`{command}`")
+
+
+def case_restart_after_long_compilation(federation: Federation, timeout_seconds: int = 20) -> None:
+    """`approve` retries if the coordinator restarts after it has compiled for longer than `--timeout`."""
+    federation.start_nodes(SCHEMA, format_owners("b"))
+    federation.load_table("b", "t", "SELECT 1 AS amount")
+    query_files = [federation.write_query(f"SELECT sum(amount) + {index} FROM t") for index in range(16)]
+    federation.wait_until_healthy("b")
+    coordinator_id = get_process_id(federation, "b/coordinator")
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(
+            federation.run_command, "approve", *query_files, "--timeout", timeout_seconds, organization="b"
+        )
+        while (process_id := pause_compiler(coordinator_id)) is None:
+            check_condition(not future.done(), "a child process", future.done() and future.result())
+            time.sleep(0.002)
+        time.sleep(timeout_seconds + 1)
+        federation.control_nodes("kill", "b/coordinator")
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(process_id, signal.SIGCONT)
+        federation.control_nodes("restart", "b/coordinator")
+        check_success(future.result(), "`approve`")
