@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "common/error.h"
+#include "compiler/import/entity_column.h"
 #include "compiler/lineage/column_cardinality.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
@@ -25,22 +27,19 @@ bool IsSoleIdentifier(const TableDefinition& table, size_t column, size_t rule_c
          });
 }
 
-ContributorPlan ExtendScan(const PlanPtr& plan, const TableDefinition& table, size_t column_index,
-                           const PlanColumn& added) {
-  PlanNode node = *plan;
-  std::vector<size_t>& indexes = std::get<Scan>(node.op).column_indexes;
-  const size_t position = std::ranges::find(indexes, column_index) - indexes.begin();
-  if (position == indexes.size()) {
-    indexes.push_back(column_index);
-    node.columns.push_back(added);
-  }
-  ContributorPlan result{
-      MakeNode(node.op, {}, node.columns), node.columns[position], {node.columns[position].id}};
+ContributorPlan ExtendScan(const PlanPtr& plan, size_t column_index, const Federation& federation,
+                           ColumnId& next_id) {
+  const TableDefinition& table = federation.tables.at(std::get<Scan>(plan->op).table);
+  const EntityPlan scan = AddScanColumn(plan, column_index, federation, next_id);
+  const std::vector<size_t>& indexes = std::get<Scan>(scan.plan->op).column_indexes;
+  ContributorPlan result{scan.plan, scan.column, {scan.column.id}};
+  result.constants = DeriveConstants(plan, federation);
   const std::set<size_t> identifiers = ListIdentifierColumns(table, column_index);
   for (size_t index = 0; index < indexes.size(); ++index) {
-    if (identifiers.contains(indexes[index])) result.identifiers.insert(node.columns[index].id);
-    if (index == position || IsSoleIdentifier(table, indexes[index], column_index))
-      result.sole_identifiers.insert(node.columns[index].id);
+    const ColumnId column = scan.plan->columns[index].id;
+    if (identifiers.contains(indexes[index])) result.identifiers.insert(column);
+    if (indexes[index] == column_index || IsSoleIdentifier(table, indexes[index], column_index))
+      result.sole_identifiers.insert(column);
   }
   return result;
 }
@@ -57,13 +56,13 @@ void TrackDependencies(const ContributorPlan& input, ColumnId column, const Expr
   if (!result.aliases.contains(column) &&
       (Intersects(columns, input.aliases) || Intersects(columns, input.derived_columns)))
     result.derived_columns.insert(column);
-  result.constants[column] = input.ListConstants(definition);
+  if (Intersects(columns, input.merged_results)) result.merged_results.insert(column);
 }
 
 // A Project or an Aggregate.
-ContributorPlan ExtendDefinitions(const PlanPtr& plan, const ContributorPlan& input,
-                                  const PlanColumn& added) {
+ContributorPlan ExtendDefinitions(const PlanPtr& plan, const ContributorPlan& input, ColumnId& next_id) {
   PlanNode node = *plan;
+  const PlanColumn added{next_id++, input.column.type};
   ContributorPlan result{
       .column = added, .has_union = input.has_union, .has_unmatched_rows = input.has_unmatched_rows};
   for (const auto& [column, expression] : GetDefinitions(plan)) {
@@ -75,62 +74,97 @@ ContributorPlan ExtendDefinitions(const PlanPtr& plan, const ContributorPlan& in
   for (const auto& [column, expression] : GetDefinitions(plan))
     TrackDependencies(input, column, expression, result);
   for (const auto& [call, column] : ListCalls(plan)) {
+    if (input.has_union) result.merged_results.insert(column.id);
     if (IsCount(call)) continue;
     for (const ExpressionPtr& argument : call.arguments)
       TrackDependencies(input, column.id, argument, result);
-    result.constants.erase(column.id);
   }
   auto* aggregate = std::get_if<Aggregate>(&node.op);
   if (aggregate != nullptr && result.aliases.empty())
     throw UserError("an inner aggregate that is not grouped by it; group it by that column");
-  if (aggregate != nullptr) result.has_unmatched_rows = input.CanGroupsShowAbsence(aggregate->groups);
-  if (result.aliases.insert(result.column.id).second) {
-    node.columns.push_back(added);
+  if (aggregate != nullptr) result.has_unmatched_rows = input.CanAbsenceSelectRows(aggregate->groups);
+  result.has_merged_rows = input.has_merged_rows || (aggregate != nullptr && input.has_union);
+  const auto add_output = [&](const PlanColumn& output, const PlanColumn& source) {
+    node.columns.push_back(output);
     if (aggregate != nullptr) {
-      aggregate->calls.push_back({Function::kMin, {MakeColumn(input.column)}});
+      aggregate->calls.push_back({Function::kMin, {MakeColumn(source)}});
     } else {
-      std::get<Project>(node.op).expressions.push_back(MakeColumn(input.column));
+      std::get<Project>(node.op).expressions.push_back(MakeColumn(source));
     }
-  }
-  if (aggregate == nullptr && input.united_column) {
-    result.united_column = input.united_column;
-    if (!GetColumns(plan).contains(input.united_column->id)) {
-      node.columns.push_back(*input.united_column);
-      std::get<Project>(node.op).expressions.push_back(MakeColumn(*input.united_column));
-    }
+  };
+  if (result.aliases.insert(result.column.id).second) add_output(added, input.column);
+  for (const PlanColumn& entity : input.entity_columns) {
+    result.entity_columns.push_back({next_id++, entity.type});
+    add_output(result.entity_columns.back(), entity);
   }
   result.plan = MakeNode(node.op, {input.plan}, node.columns);
   return result;
 }
 
+// The column of `input`, an input of the Union `plan`, that is united with one of `aliases` and is no
+// literal.
+std::optional<EntityPlan> FindUnitedColumn(const PlanPtr& plan, const PlanPtr& input,
+                                           const ColumnSet& aliases) {
+  for (size_t index = 0; index < plan->columns.size(); ++index) {
+    if (aliases.contains(plan->columns[index].id) && !IsPlaceholderColumn(input, input->columns[index].id))
+      return EntityPlan{input, input->columns[index]};
+  }
+  return std::nullopt;
+}
+
+// The one of `columns` that has `type`, or else NULL.
+ExpressionPtr SelectColumnByType(const std::vector<PlanColumn>& columns, const SqlType& type) {
+  const auto column = std::ranges::find(columns, type, &PlanColumn::type);
+  return column == columns.end() ? MakeConstant({}, type) : MakeColumn(*column);
+}
+
 // The other inputs supply NULL, so that they cannot add contributors.
 ContributorPlan ExtendUnion(const PlanPtr& plan, size_t input_index, const ContributorPlan& input,
-                            const PlanColumn& added, const Federation& federation, ColumnId& next_id) {
+                            const std::set<ColumnReference>& entity_candidates, const Federation& federation,
+                            ColumnId& next_id) {
   PlanNode node = *plan;
-  bool has_unmatched_rows = input.has_unmatched_rows;
-  ColumnSet aliases = {added.id};
+  const PlanColumn added{next_id++, input.column.type};
+  ContributorPlan result{nullptr, added, {added.id}, /*has_union=*/true, input.has_unmatched_rows};
+  result.is_selected_by_identifier = input.is_selected_by_identifier;
+  result.has_merged_rows = input.has_merged_rows;
   for (size_t column = 0; column < node.columns.size(); ++column) {
-    if (input.aliases.contains(node.inputs[input_index]->columns[column].id))
-      aliases.insert(node.columns[column].id);
+    const PlanColumn& source = plan->inputs[input_index]->columns[column];
+    if (input.aliases.contains(source.id)) result.aliases.insert(node.columns[column].id);
+    TrackDependencies(input, node.columns[column].id, MakeColumn(source), result);
   }
+  std::vector<std::vector<PlanColumn>> entities(node.inputs.size());  // by input
+  node.inputs[input_index] = input.plan;
+  entities[input_index] = input.entity_columns;
   for (size_t index = 0; index < node.inputs.size(); ++index) {
-    has_unmatched_rows |= index != input_index && HasChosenRows(node.inputs[index], federation);
-    std::vector<PlanColumn> columns = node.inputs[index]->columns;
-    columns.push_back({next_id++, added.type});
-    const ExpressionPtr value =
-        index == input_index ? MakeColumn(input.column) : MakeConstant({}, added.type);
-    node.inputs[index] = MakeProjection(index == input_index ? input.plan : node.inputs[index], columns,
-                                        {{columns.back().id, value}});
+    if (index == input_index) continue;
+    const PlanPtr& other = plan->inputs[index];
+    result.has_unmatched_rows |= HasChosenRows(other, federation);
+    std::optional<EntityPlan> entity = FindUnitedColumn(plan, other, result.aliases);
+    if (!entity) entity = AddEntityColumn(other, entity_candidates, federation, next_id);
+    result.other_inputs.push_back(
+        {PropagateConstants(plan, index, DeriveConstants(other, federation)), entity.has_value()});
+    if (!entity) continue;
+    node.inputs[index] = entity->plan;
+    entities[index] = {entity->column};
   }
   node.columns.push_back(added);
-  ContributorPlan result{MakeNode(node.op, node.inputs, node.columns), added, aliases, /*has_union=*/true,
-                         has_unmatched_rows};
-  result.is_selected_by_identifier = input.is_selected_by_identifier;
-  const auto united = std::ranges::find_first_of(plan->columns, aliases, {}, &PlanColumn::id);
-  if (united != plan->columns.end()) result.united_column = *united;
-  for (size_t column = 0; column < plan->columns.size(); ++column)
-    TrackDependencies(input, plan->columns[column].id, MakeColumn(plan->inputs[input_index]->columns[column]),
-                      result);
+  for (const PlanColumn& entity : std::views::join(entities)) {
+    if (IsColumn(SelectColumnByType(result.entity_columns, entity.type))) continue;
+    result.entity_columns.push_back({next_id++, entity.type});
+    node.columns.push_back(result.entity_columns.back());
+  }
+  for (size_t index = 0; index < node.inputs.size(); ++index) {
+    std::vector<PlanColumn> columns = plan->inputs[index]->columns;
+    columns.push_back({next_id++, added.type});
+    Substitution definitions = {
+        {columns.back().id, index == input_index ? MakeColumn(input.column) : MakeConstant({}, added.type)}};
+    for (const PlanColumn& entity : result.entity_columns) {
+      columns.push_back({next_id++, entity.type});
+      definitions[columns.back().id] = SelectColumnByType(entities[index], entity.type);
+    }
+    node.inputs[index] = MakeProjection(node.inputs[index], columns, definitions);
+  }
+  result.plan = MakeNode(node.op, node.inputs, node.columns);
   return result;
 }
 
@@ -151,18 +185,35 @@ void ExtendJoin(const PlanPtr& plan, const Join& join, size_t input_index, Contr
   }
 }
 
-// Each of `calls` with each of `values` as its argument `index`.
-std::vector<ExpressionPtr> VaryArgument(const std::vector<ExpressionPtr>& calls, size_t index,
-                                        const std::vector<ExpressionPtr>& values) {
-  std::vector<ExpressionPtr> results;
-  for (const ExpressionPtr& call : calls) {
-    std::vector<ExpressionPtr> arguments = call->arguments;
-    for (const ExpressionPtr& value : values) {
-      arguments[index] = value;
-      results.push_back(ReplaceArguments(call, arguments));
+// Whether `conjunct` removes only NULL or listed values of one of `columns`.
+bool IsExclusion(const ExpressionPtr& conjunct, const ColumnSet& columns) {
+  const bool is_list =
+      IsCallOf(conjunct, {Function::kNot}) && IsCallOf(conjunct->arguments[0], {Function::kIn});
+  if (!is_list && !IsCallOf(conjunct, {Function::kNotEqual, Function::kIsNotNull})) return false;
+  const std::vector<ExpressionPtr>& operands = (is_list ? conjunct->arguments[0] : conjunct)->arguments;
+  const ExpressionPtr value = StripLosslessCasts(operands[0]);
+  return IsColumn(value) && columns.contains(value->column) &&
+         std::all_of(operands.begin() + 1, operands.end(),
+                     [](const ExpressionPtr& operand) { return GetColumns(operand).empty(); });
+}
+
+// An operator that passes the columns of its input `input_index` through.
+ContributorPlan ExtendSelection(const PlanPtr& plan, size_t input_index, ContributorPlan rows) {
+  const auto* sort = plan->GetIf<Sort>();
+  if (plan->GetIf<Window>() != nullptr || (sort != nullptr && (sort->limit || sort->offset > 0)))
+    throw UserError("a window or a LIMIT below the last aggregate; apply it to the aggregate's rows");
+  if (const auto* join = plan->GetIf<Join>()) ExtendJoin(plan, *join, input_index, rows);
+  if (sort == nullptr) {
+    for (const ExpressionPtr& conjunct : SplitConjunction(GetExpressions(plan->op).front())) {
+      rows.is_selected_by_identifier |=
+          Intersects(GetColumns(conjunct), rows.sole_identifiers) && !IsExclusion(conjunct, rows.aliases);
+      rows.has_unmatched_rows |= Intersects(GetColumns(conjunct), rows.merged_results);
     }
   }
-  return results;
+  std::vector<PlanPtr> inputs = plan->inputs;
+  inputs[input_index] = rows.plan;
+  rows.plan = ReplaceInputs(plan, std::move(inputs));
+  return rows;
 }
 
 }  // namespace
@@ -186,55 +237,38 @@ bool HasChosenRows(const PlanPtr& plan, const Federation& federation) {
   });
 }
 
-std::vector<ExpressionPtr> ContributorPlan::ListConstants(const ExpressionPtr& expression) const {
-  constexpr size_t kMaxConstantCount = 64;
-  if (IsColumn(expression))
-    return constants.contains(expression->column) ? constants.at(expression->column)
-                                                  : std::vector<ExpressionPtr>();
-  const std::vector<ExpressionPtr>& arguments = expression->arguments;
-  const bool is_case = expression->kind == ExpressionKind::kCase;
-  std::vector<ExpressionPtr> results;
-  if (!is_case) results.push_back(expression);
-  for (size_t index = 0; index < arguments.size(); ++index) {
-    if (is_case && index % 2 == 0 && index + 1 < arguments.size()) continue;
-    const std::vector<ExpressionPtr> values = ListConstants(arguments[index]);
-    if (is_case) {
-      for (const ExpressionPtr& value : values) FindOrAppend(results, value);
-    } else {
-      results = VaryArgument(results, index, values);
-    }
-    if (values.empty() || results.size() > kMaxConstantCount) return {};
-  }
-  return std::ranges::all_of(results, CanRelocate) ? results : std::vector<ExpressionPtr>();
+bool ContributorPlan::CanAbsenceSelectRows(const std::vector<ExpressionPtr>& groups) const {
+  return has_unmatched_rows || Intersects(GetReferencedColumns(Aggregate{groups}), merged_results);
 }
 
 bool ContributorPlan::CanGroupsShowAbsence(const std::vector<ExpressionPtr>& groups) const {
   const auto reads_alias = [&](const ExpressionPtr& group) { return Intersects(GetColumns(group), aliases); };
-  return has_unmatched_rows || (has_union && std::ranges::any_of(groups, reads_alias));
+  return has_unmatched_rows || has_merged_rows || (has_union && std::ranges::any_of(groups, reads_alias));
 }
 
 ContributorPlan AddContributorColumn(const PlanPtr& tree, const PlanPtr& scan, size_t column_index,
+                                     const std::set<ColumnReference>& entity_candidates,
                                      const Federation& federation, ColumnId& next_id) {
-  const TableDefinition& table = federation.tables.at(std::get<Scan>(scan->op).table);
-  const PlanColumn added{next_id++, table.columns[column_index].type};
-  if (tree == scan) return ExtendScan(tree, table, column_index, added);
-  std::vector<PlanPtr> inputs = tree->inputs;
+  if (tree == scan) return ExtendScan(tree, column_index, federation, next_id);
+  const std::vector<PlanPtr>& inputs = tree->inputs;
   const auto contains_scan = [&](const PlanPtr& input) {
     return std::ranges::count(ListNodes(input), scan) > 0;
   };
   const size_t index = std::ranges::find_if(inputs, contains_scan) - inputs.begin();
-  ContributorPlan result = AddContributorColumn(inputs.at(index), scan, column_index, federation, next_id);
-  if (tree->GetIf<Project>() != nullptr || tree->GetIf<Aggregate>() != nullptr)
-    return ExtendDefinitions(tree, result, added);
-  if (tree->GetIf<Union>() != nullptr) return ExtendUnion(tree, index, result, added, federation, next_id);
-  const auto* sort = tree->GetIf<Sort>();
-  if (tree->GetIf<Window>() != nullptr || (sort != nullptr && (sort->limit || sort->offset > 0)))
-    throw UserError("a window or a LIMIT below the last aggregate; apply it to the aggregate's rows");
-  if (const auto* join = tree->GetIf<Join>()) ExtendJoin(tree, *join, index, result);
-  if (sort == nullptr)
-    result.is_selected_by_identifier |= Intersects(GetReferencedColumns(tree->op), result.sole_identifiers);
-  inputs[index] = result.plan;
-  result.plan = ReplaceInputs(tree, std::move(inputs));
+  ContributorPlan input =
+      AddContributorColumn(inputs.at(index), scan, column_index, entity_candidates, federation, next_id);
+  const std::vector<OtherInput> other_inputs = std::exchange(input.other_inputs, {});
+  ContributorPlan result;
+  if (tree->GetIf<Project>() != nullptr || tree->GetIf<Aggregate>() != nullptr) {
+    result = ExtendDefinitions(tree, input, next_id);
+  } else if (tree->GetIf<Union>() != nullptr) {
+    result = ExtendUnion(tree, index, input, entity_candidates, federation, next_id);
+  } else {
+    result = ExtendSelection(tree, index, input);
+  }
+  result.constants = PropagateConstants(tree, index, input.constants);
+  for (const auto& [constants, has_entity_column] : other_inputs)
+    result.other_inputs.push_back({PropagateConstants(tree, index, constants), has_entity_column});
   return result;
 }
 

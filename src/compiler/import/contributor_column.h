@@ -2,10 +2,17 @@
 #pragma once
 
 #include "catalog/federation.h"
+#include "compiler/import/column_constants.h"
 #include "plan/plan.h"
 #include "plan/plan_rewriting.h"
 
 namespace tercet {
+
+// An input of a union, other than the one that contains the scan.
+struct OtherInput {
+  ColumnConstants constants;  // in its rows
+  bool has_entity_column = false;
+};
 
 struct ContributorPlan {
   PlanPtr plan;       // with all columns of the original
@@ -19,14 +26,16 @@ struct ContributorPlan {
   bool is_selected_by_identifier = false;  // in a filter or a join condition
   ColumnSet
       sole_identifiers;  // those of `identifiers` that cannot be a period or a category of a composite key
-  std::map<ColumnId, std::vector<ExpressionPtr>> constants;  // ListConstants of each column
-  // The output of a union that equals `column` in the scan's rows, and names the other inputs' entities.
-  std::optional<PlanColumn> united_column;
+  ColumnConstants constants;  // in all rows but those of `other_inputs`
+  std::vector<OtherInput> other_inputs;
+  // They name the entities of `other_inputs`, and have different types. All other rows have NULL.
+  std::vector<PlanColumn> entity_columns;
+  bool has_merged_rows = false;  // an aggregate can combine rows of the scan with those of `other_inputs`
+  ColumnSet merged_results;      // computed from the calls of such an aggregate
 
-  // The few values that `expression` can have in the rows of the scan. Empty if they are unknown.
-  std::vector<ExpressionPtr> ListConstants(const ExpressionPtr& expression) const;
-
-  // Whether the rows without a contributor can do so once they are grouped by `groups`.
+  // Whether a row without a contributor can be in one of `groups` because rows of the scan are absent.
+  bool CanAbsenceSelectRows(const std::vector<ExpressionPtr>& groups) const;
+  // Whether the rows without a contributor can show that absence once they are grouped by `groups`.
   bool CanGroupsShowAbsence(const std::vector<ExpressionPtr>& groups) const;
 };
 
@@ -39,7 +48,9 @@ bool HasChosenRows(const PlanPtr& plan, const Federation& federation);
 
 // `tree` defines each column once, and contains `scan`. `column_index` is a column of its table. Throws
 // UserError, naming the operator, if a row of `tree` can depend on several values of that column.
+// `entity_candidates` are the columns of other tables that name the same entities.
 ContributorPlan AddContributorColumn(const PlanPtr& tree, const PlanPtr& scan, size_t column_index,
+                                     const std::set<ColumnReference>& entity_candidates,
                                      const Federation& federation, ColumnId& next_id);
 
 }  // namespace tercet

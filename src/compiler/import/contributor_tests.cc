@@ -548,6 +548,23 @@ void ContributorTests::AddJoinedColumns(ContributorPlan& rows) const {
   }
 }
 
+std::set<ColumnReference> ContributorTests::ListEntityCandidates() const {
+  std::set<ColumnReference> candidates;
+  for (const auto& [leaf, index] : contributors_) {
+    const TableDefinition* table = FindTable(leaf);
+    if (table == nullptr || index == kCountColumnIndex) continue;
+    candidates.insert({table->name, index});
+    if (leaf != scan_) continue;
+    for (const auto& [name, other] : federation_.tables) {
+      const auto column =
+          std::ranges::find(other.columns, table->columns[index].name, &ColumnDefinition::name);
+      if (column != other.columns.end())
+        candidates.insert({name, static_cast<size_t>(column - other.columns.begin())});
+    }
+  }
+  return candidates;
+}
+
 bool ContributorTests::CanFailForContributor() const {
   return can_fail_ && !ListSelections(/*includes_exclusions=*/false).empty();
 }

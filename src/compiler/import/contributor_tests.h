@@ -33,6 +33,8 @@ class ContributorTests {
   bool CanFailForContributor() const;
   // Adds to `rows`, the input of the aggregate, the columns that joins by an identifier make depend on it.
   void AddJoinedColumns(ContributorPlan& rows) const;
+  // The table columns that have the name of the rule's column, or that a join equates with it.
+  std::set<ColumnReference> ListEntityCandidates() const;
 
  private:
   struct LeafColumn {

@@ -84,22 +84,26 @@ PlanPtr InlineDerivedArguments(const PlanPtr& plan, const ContributorPlan& rows)
   return MakeNode(op, input->inputs, plan->columns);
 }
 
-// The condition under which a group without contributors is released. If `rows` are selected or grouped by an
-// identifier, its presence would show one contributor's absence, unless a constant key excludes all of them.
-// `keys` are the outputs of `groups`.
+ExpressionPtr MakeMembershipTest(const ExpressionPtr& value, std::vector<ExpressionPtr> constants) {
+  for (ExpressionPtr& constant : constants)
+    constant = MakePredicate(Function::kIsNotDistinctFrom, {value, constant});
+  return constants.size() == 1 ? constants[0] : MakePredicate(Function::kOr, std::move(constants));
+}
+
+// The condition under which a group without contributors is released, whatever its size. If `rows` are
+// selected or grouped by an identifier, its presence would show one contributor's absence, unless a constant
+// key excludes all of them. `keys` are the outputs of `groups`.
 ExpressionPtr MakeEmptyGroupCondition(const ContributorPlan& rows, const std::vector<ExpressionPtr>& groups,
                                       const std::vector<ExpressionPtr>& keys) {
+  if (!rows.has_union || groups.empty()) return MakeBoolean(false);
   bool reads_identifier = rows.is_selected_by_identifier;
   std::vector<ExpressionPtr> equalities;
   for (size_t index = 0; index < groups.size(); ++index) {
     reads_identifier |= Intersects(GetColumns(groups[index]), rows.sole_identifiers);
-    std::vector<ExpressionPtr> matches = rows.ListConstants(groups[index]);
-    for (ExpressionPtr& match : matches)
-      match = MakePredicate(Function::kIsNotDistinctFrom, {keys[index], match});
-    if (!matches.empty())
-      equalities.push_back(matches.size() == 1 ? matches[0] : MakePredicate(Function::kOr, matches));
+    const std::vector<ExpressionPtr> constants = ListConstants(groups[index], rows.constants);
+    if (!constants.empty()) equalities.push_back(MakeMembershipTest(keys[index], constants));
   }
-  if (!reads_identifier) return MakeBoolean(true);
+  if (!reads_identifier && !rows.CanAbsenceSelectRows(groups)) return MakeBoolean(true);
   return SimplifyOperation(MakePredicate(Function::kNot, {MakeConjunction(std::move(equalities))}));
 }
 
@@ -147,7 +151,8 @@ std::vector<PlanPtr> ListRuledScans(const PlanPtr& plan, const Federation& feder
 
 class RuleRewriter {
  public:
-  explicit RuleRewriter(const Federation& federation) : federation_(federation) {}
+  RuleRewriter(const Federation& federation, PublicDatabase& database)
+      : federation_(federation), database_(database) {}
 
   PlanPtr RewriteQuery(const PlanPtr& plan) {
     return ListRuledScans(plan, federation_).empty() ? plan : RewriteNode(CopyWithFreshIds(plan, next_id_));
@@ -202,9 +207,12 @@ class RuleRewriter {
       for (const DisclosureRule& rule : table.disclosure_rules) {
         try {
           const PlanPtr scan = ListRuledScans(input, federation_)[index];
-          uses.push_back(
-              {&table, rule, AddContributorColumn(input, scan, rule.column, federation_, next_id_),
-               ContributorTests(plan, ListRuledScans(plan, federation_)[index], rule.column, federation_)});
+          const ContributorTests tests(plan, ListRuledScans(plan, federation_)[index], rule.column,
+                                       federation_);
+          uses.push_back({&table, rule,
+                          AddContributorColumn(input, scan, rule.column, tests.ListEntityCandidates(),
+                                               federation_, next_id_),
+                          tests});
           uses.back().tests.AddJoinedColumns(uses.back().rows);
           input = uses.back().rows.plan;
         } catch (const UserError& error) {
@@ -246,6 +254,41 @@ class RuleRewriter {
                         "FILTER clauses of one aggregate");
     }
     checked_uses_.push_back(use);
+  }
+
+  // Whether `group` has other constants in the rows of `input` than in those of the table.
+  bool SeparatesInput(const ExpressionPtr& group, const ContributorPlan& rows, const OtherInput& input) {
+    const std::vector<ExpressionPtr> table_values = ListConstants(group, rows.constants);
+    const std::vector<ExpressionPtr> input_values = ListConstants(group, input.constants);
+    return !table_values.empty() && !input_values.empty() &&
+           std::ranges::all_of(input_values, [&](const ExpressionPtr& value) {
+             return database_.EvaluateExpression(MakeMembershipTest(value, table_values), {}, {SqlRow()}) ==
+                    std::vector{MakeBoolean(false)->value};
+           });
+  }
+
+  // Whether a group of a union's other inputs can fail MakeEmptyGroupCondition, and is then released if it
+  // has enough of their entities. Throws UserError if such an input names no entities.
+  bool CountsOtherEntities(const std::vector<ExpressionPtr>& groups, const RuleUse& use) {
+    const ContributorPlan& rows = use.rows;
+    if (groups.empty() || rows.CanAbsenceSelectRows(groups) ||
+        Intersects(GetPlainColumns(groups), rows.aliases) ||
+        IsConstant(MakeEmptyGroupCondition(rows, groups, groups), 1))
+      return false;
+    bool has_shared_groups = false;
+    for (const OtherInput& input : rows.other_inputs) {
+      if (std::ranges::any_of(groups,
+                              [&](const ExpressionPtr& group) { return SeparatesInput(group, rows, input); }))
+        continue;
+      has_shared_groups = true;
+      if (!input.has_entity_column)
+        RefuseUnderRule(
+            *use.table, use.rule,
+            "a union that is filtered, joined or grouped by contributors, with an input that has no "
+            "such column, whose groups could show that one contributor is absent; select that column in "
+            "each input, or group by a constant that differs in each, such as 'loan' AS source");
+    }
+    return has_shared_groups;
   }
 
   // The predicates on the contributor in the calls of `aggregate` split a group into cells, one for each
@@ -295,12 +338,9 @@ class RuleRewriter {
   PlanPtr FindPassingGroups(const Aggregate& aggregate, const PlanPtr& input, const RuleUse& use) {
     const DisclosureRule& rule = use.rule;
     const bool shows_absence = use.rows.CanGroupsShowAbsence(aggregate.groups);
-    const bool passes_empty_groups = use.rows.has_union && !shows_absence && !aggregate.groups.empty();
-    const bool counts_other_entities =
-        passes_empty_groups && use.rows.united_column &&
-        !IsConstant(MakeEmptyGroupCondition(use.rows, aggregate.groups, aggregate.groups), 1);
     std::vector<ExpressionPtr> groups = aggregate.groups;
-    if (counts_other_entities) groups.push_back(MakeColumn(*use.rows.united_column));
+    if (CountsOtherEntities(aggregate.groups, use))
+      std::ranges::copy(MakeColumns(use.rows.entity_columns), std::back_inserter(groups));
     groups.push_back(MakeColumn(use.rows.column));
     AggregateBuilder contributors(groups, next_id_);
     AggregateBuilder totals(contributors.ListFirstOutputs(aggregate.groups.size()), next_id_);
@@ -318,21 +358,17 @@ class RuleRewriter {
       return MakePredicate(Function::kOr, {is_enough, CompareCount(Function::kEqual, relevant_count, 0)});
     };
 
-    std::vector<ExpressionPtr> tests = {test_count(MakeBoolean(true), !passes_empty_groups)};
-    if (passes_empty_groups) {
-      ExpressionPtr is_released = MakeEmptyGroupCondition(use.rows, aggregate.groups,
-                                                          totals.ListFirstOutputs(aggregate.groups.size()));
-      // A group of enough entities of the other inputs describes no single one.
-      if (counts_other_entities) {
-        const ExpressionPtr count = count_contributors(
-            MakePredicate(Function::kIsNotNull, {contributors.ListFirstOutputs(groups.size() - 1).back()}));
-        is_released = MakePredicate(Function::kOr, {is_released, CompareCount(Function::kGreaterEqual, count,
-                                                                              GetMinBranchCount(rule))});
-      }
-      if (!IsConstant(is_released, 1))
-        tests.push_back(MakePredicate(
-            Function::kOr, {is_released, test_count(MakeBoolean(true), /*requires_contributors=*/true)}));
+    std::vector<ExpressionPtr> tests = {test_count(MakeBoolean(true), /*requires_contributors=*/true)};
+    ExpressionPtr is_exempt =
+        MakeEmptyGroupCondition(use.rows, aggregate.groups, totals.ListFirstOutputs(aggregate.groups.size()));
+    // A group of enough entities of the other inputs describes no single one.
+    for (size_t index = aggregate.groups.size(); index + 1 < groups.size(); ++index) {
+      const ExpressionPtr count = count_contributors(
+          MakePredicate(Function::kIsNotNull, {contributors.ListFirstOutputs(index + 1).back()}));
+      is_exempt = SimplifyOperation(MakePredicate(
+          Function::kOr, {is_exempt, CompareCount(Function::kGreaterEqual, count, GetMinBranchCount(rule))}));
     }
+    const bool has_exempt_groups = !IsConstant(is_exempt, 0);
     std::vector<ExpressionPtr> conditions = {MakeBoolean(true)};
     for (const AggregateCall& call : aggregate.calls) {
       if (call.function == Function::kList || call.function == Function::kStringAgg)
@@ -356,12 +392,18 @@ class RuleRewriter {
       tests.push_back(
           test_count(CompareCount(Function::kGreater, row_count, 0), /*requires_contributors=*/false));
     }
+    ExpressionPtr is_released = MakeConjunction(std::move(tests));
+    if (has_exempt_groups) {
+      const ExpressionPtr is_empty = CompareCount(Function::kEqual, count_contributors(has_contributor), 0);
+      is_released = MakePredicate(Function::kOr, {is_released, MakeConjunction({is_empty, is_exempt})});
+    }
     // Without the rows that no test counts, an outer join can become an inner one.
     conditions.front() = MakePredicate(Function::kIsNotNull, {groups.back()});
-    const bool filters_rows = shows_absence && std::ranges::none_of(conditions, CanFail);
+    const bool filters_rows =
+        shows_absence && !has_exempt_groups && std::ranges::none_of(conditions, CanFail);
     const PlanPtr rows =
         filters_rows ? MakeFilter(input, SimplifyOperation(MakePredicate(Function::kOr, conditions))) : input;
-    return MakeFilter(totals.BuildNode(contributors.BuildNode(rows)), MakeConjunction(std::move(tests)));
+    return MakeFilter(totals.BuildNode(contributors.BuildNode(rows)), is_released);
   }
 
   // The contributing rows of `call` on each side of each predicate on the contributor in its arguments. They
@@ -421,6 +463,7 @@ class RuleRewriter {
   }
 
   const Federation& federation_;
+  PublicDatabase& database_;
   ColumnId next_id_ = 0;
   std::vector<RuleUse> checked_uses_;
   ColumnSet counts_;  // of the aggregates that lose groups
@@ -428,8 +471,8 @@ class RuleRewriter {
 
 }  // namespace
 
-PlanPtr ApplyDisclosureRules(const PlanPtr& plan, const Federation& federation) {
-  return RuleRewriter(federation).RewriteQuery(plan);
+PlanPtr ApplyDisclosureRules(const PlanPtr& plan, const Federation& federation, PublicDatabase& database) {
+  return RuleRewriter(federation, database).RewriteQuery(plan);
 }
 
 void CheckGroupingSets(const PlanPtr& input, const Federation& federation) {

@@ -12,11 +12,12 @@
 
 #include "catalog/federation.h"
 #include "plan/plan.h"
+#include "plan/public_database.h"
 
 namespace tercet {
 
 // Returns `plan` itself if no rule applies. Throws UserError if a rule cannot cover the query.
-PlanPtr ApplyDisclosureRules(const PlanPtr& plan, const Federation& federation);
+PlanPtr ApplyDisclosureRules(const PlanPtr& plan, const Federation& federation, PublicDatabase& database);
 
 // Throws UserError if `input`, the input of an aggregate with several grouping sets, reads a table with a
 // rule.

@@ -74,7 +74,7 @@ Query ImportQuery(PublicDatabase& database, const Catalog& catalog, const BoundQ
   } catch (const importer::Json::exception& error) {
     RefuseShape(error);
   }
-  query.root = ApplyDisclosureRules(query.root, catalog.federation);
+  query.root = ApplyDisclosureRules(query.root, catalog.federation, database);
   Check(query.column_names.size() == query.root->columns.size(),
         "the imported plan has the wrong column count");
   return query;
