@@ -37,7 +37,7 @@ include(cmake/embed_files.cmake)
 # Each module may depend only on the modules above it.
 add_module(common ${DUCKDB_LIBRARY} ${GMPXX_LIBRARY} ${GMP_LIBRARY} OpenSSL::Crypto
            nlohmann_json::nlohmann_json spdlog::spdlog Threads::Threads)
-add_module(catalog tercet_common tomlplusplus::tomlplusplus)
+add_module(catalog tercet_common tomlplusplus::tomlplusplus ${ZSTD_LIBRARY})
 add_module(net tercet_catalog OpenSSL::SSL)
 add_module(mpc tercet_common ${XXHASH_LIBRARY})
 target_compile_options(tercet_mpc PRIVATE -fopenmp-simd $<$<CONFIG:Release>:-O3>)

@@ -1,11 +1,17 @@
-# Bug 477: two phrasings of the latest row per key pass (open)
+# Bug 477: two phrasings of the latest row per key passed
 
-**Found by** models that tested and reviewed the fixes of bugs 370 and 449.
+**Found by** models that tested and reviewed the fixes of bugs 370 and 449. **Partly fixed.**
 
-**Symptom.** `NOT EXISTS (a later row AND later.amount > 0)` releases each customer's latest loan if all amounts are positive. So does `id NOT IN (the rows that have a later one)`.
+**Symptom.** `id NOT IN (the rows that have a later one)` released each customer's latest loan. So does `NOT EXISTS (a later row AND later.amount > 0)` if all amounts are positive.
 
-**Cause.** The first has the text of a total up to each customer's first default; only the rows tell them apart. In the second, the inequality belongs to an inner join, which the check does not relate to the outer exclusion.
+**Cause.** In the first form, the inequality belongs to an inner join, which the check did not relate to the outer exclusion.
 
-**Failed attempt.** Refusing the first form refused those ordinary totals (bug 449). No fix of the second was tried.
+**Fix.** An anti join, a missing outer match or `EXCEPT` on a column of the same table selects the rows that the subquery's conditions omit (`ListRemainingExtremes`).
 
-**Tests.** `latest_row_per_key.no_later_row_under_true_condition` and `exclusion_of_earlier_rows`, expected to fail.
+**Open: a further condition that all rows meet.** With `days_past_due > 0`, that text is a total since each customer's last arrears. Two tables with equal manifests can have all or few such rows, so no check of public information separates them.
+
+**Failed attempt.** Refusing every such condition refused those ordinary totals (bug 449).
+
+**Tests.** `latest_row_per_key.exclusion_of_earlier_rows`, `RefusesTheExclusionOfAllOtherRowsOfAKey`. `no_later_row_under_true_condition` is expected to fail.
+
+**Cost.** A subquery that excludes earlier rows under a condition on another table is refused too.

@@ -38,6 +38,7 @@ PublicTableStatistics AdaptPublicStatistics(PublicTableStatistics statistics,
     PublicColumnStatistics& column = statistics.columns[index];
     std::vector<SqlValue> values = column.values.value_or(std::vector<SqlValue>());
     values.insert(values.end(), {column.minimum, column.maximum});
+    if (column.max_length > 0) values.emplace_back(std::string());
     const auto fits_type = [&](const SqlValue& value) { return FitsType(value, table.columns[index].type); };
     if (!HasColumn(column_names, table, index) || !std::ranges::all_of(values, fits_type))
       column = {.has_nulls = true};

@@ -94,7 +94,8 @@ bool LineageTracer::IsSeparable(const ExpressionPtr& expression, bool requires_m
     if (source.use == kRowSelector) continue;
     reads_amount |= graph_.IsProtected(source) && !graph_.IsTime(source.origin);
     reads_series |=
-        graph_.IsReleasable(source.origin) && (!requires_many_values || graph_.HasManyValues(source.origin));
+        graph_.IsReleasable(source.origin) && (!requires_many_values || graph_.HasManyValues(source.origin) ||
+                                               graph_.HasManyChosenDates(source.origin));
   }
   if (!reads_amount || !reads_series) return true;
   const bool is_product =

@@ -2,6 +2,7 @@
 //
 //   id IN (SELECT max(id) ... GROUP BY customer)           a comparison with an extreme of the same column
 //   NOT EXISTS (... AND later.opened > loans.opened)       no row of the key lies beyond it
+//   id NOT IN (the rows that have a later one)             all other rows are excluded
 //   lag(id) OVER (PARTITION BY customer ...) IS NULL       it has no predecessor
 #include <algorithm>
 #include <cmath>
@@ -10,6 +11,7 @@
 #include "compiler/lineage/equalities.h"
 #include "compiler/lineage/lineage_tracer.h"
 #include "compiler/lineage/literals.h"
+#include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
 
 namespace tercet::lineage {
@@ -54,6 +56,24 @@ void CollectOrderComparisons(const ExpressionPtr& condition, std::set<Expression
   if (IsOrderComparison(condition)) comparisons.push_back(condition);
   for (const ExpressionPtr& argument : condition->arguments)
     CollectOrderComparisons(argument, visited, comparisons);
+}
+
+// Appends the conditions that each row of `plan` has passed.
+void CollectRequiredConditions(const PlanPtr& plan, std::vector<ExpressionPtr>& conditions) {
+  const auto* join = plan->GetIf<Join>();
+  const bool requires_match =
+      join != nullptr && (join->type == JoinType::kInner || join->type == JoinType::kSemi ||
+                          (join->type == JoinType::kLeft &&
+                           RejectsNulls(MakeConjunction(conditions), GetColumns(plan->inputs[1]))));
+  if (requires_match || plan->GetIf<Filter>() != nullptr)
+    conditions.push_back(GetExpressions(plan->op).front());
+  if (join != nullptr && join->type == JoinType::kAnti &&
+      ListEqualities(join->condition).size() == SplitConjunction(join->condition).size())
+    conditions.push_back(MakePredicate(Function::kNot, {join->condition}));
+  for (const PlanPtr& input : plan->inputs) {
+    if (join == nullptr || requires_match || input == plan->inputs[0])
+      CollectRequiredConditions(input, conditions);
+  }
 }
 
 }  // namespace
@@ -162,6 +182,8 @@ ExtremeRowTests LineageTracer::TraceExtremeRows(const ExpressionPtr& expression)
   if (IsCallOf(expression, {Function::kIsNotNull})) InsertAll(tests.if_false, tests.if_null);
   if (IsCallOf(expression, {Function::kIsNull, Function::kIsNotNull})) tests.if_null.clear();
   for (size_t index = 0; is_comparison && index < arguments.size(); ++index) {
+    if (arguments.size() == 2) tests.Merge(TraceKeyChange(expression, index));
+    if (IsOrderComparison(expression)) tests.Merge(TraceValidityInterval(expression, index));
     for (const ColumnId call_column : ListCallColumns(arguments[index])) {
       const auto pick = picked_rows_.find(call_column);
       if (pick != picked_rows_.end() && !HasOneResult(expression, index, pick->second.function))
@@ -171,12 +193,12 @@ ExtremeRowTests LineageTracer::TraceExtremeRows(const ExpressionPtr& expression)
   return extreme_row_expressions_[expression] = tests;
 }
 
-std::set<size_t> LineageTracer::ListUnmatchedExtremes(const PlanPtr& plan, const Join& join) {
+std::set<size_t> LineageTracer::ListUnmatchedExtremes(const ExpressionPtr& condition,
+                                                      const std::set<Source>& left_sources,
+                                                      const Sources& partition) {
   std::set<ExpressionPtr> visited;
   std::vector<ExpressionPtr> comparisons;
-  CollectOrderComparisons(join.condition, visited, comparisons);
-  if (comparisons.empty()) return {};
-  const std::set<Source> left_sources = ListExactSources(TraceColumns(plan->inputs[0]));
+  CollectOrderComparisons(condition, visited, comparisons);
   std::map<std::pair<Source, ColumnId>, size_t> comparison_counts;  // by left value and right scan
   for (const ExpressionPtr& comparison : comparisons) {
     const std::set<Source> operands = ListExactSources(TraceValues(comparison->arguments));
@@ -192,14 +214,6 @@ std::set<size_t> LineageTracer::ListUnmatchedExtremes(const PlanPtr& plan, const
       comparison_counts[{value, other->origin.scan_id}] += is_range ? 2 : 1;
     }
   }
-  Sources partition;
-  for (const auto& [left, right] : ListEqualities(join.condition)) {
-    for (const ExpressionPtr& key : {left, right}) {
-      if (ReadsOnly(key, GetColumns(plan->inputs[0])) && !GetColumns(left).empty() &&
-          !GetColumns(right).empty())
-        MergeSources(partition, TraceValue(key));
-    }
-  }
   std::set<size_t> indexes;
   // Two comparisons form a band, which any number of a key's rows can lack a match in.
   for (const auto& [operands, count] : comparison_counts) {
@@ -207,17 +221,107 @@ std::set<size_t> LineageTracer::ListUnmatchedExtremes(const PlanPtr& plan, const
     const Origin& value = operands.first.origin;
     indexes.insert(AddExtremeRows(partition, {value.scan_id}, value.column));
     for (const Source& source : leaves_.at(operands.second).columns) {
-      if (selectors_.contains(source) || TraceValue(join.condition).contains(source))
+      if (selectors_.contains(source) || TraceValue(condition).contains(source))
         extreme_rows_.back().required_selectors.insert({kRowValue, {value.scan_id, source.origin.column}});
     }
   }
   return indexes;
 }
 
+std::set<size_t> LineageTracer::ListUnmatchedExtremes(const PlanPtr& plan, const Join& join) {
+  std::set<size_t> indexes;
+  Sources partition;
+  for (const auto& [left, right] : ListEqualities(join.condition)) {
+    for (const auto& [key, other] : {std::pair(left, right), std::pair(right, left)}) {
+      if (!ReadsOnly(key, GetColumns(plan->inputs[0])) || GetColumns(left).empty() ||
+          GetColumns(right).empty())
+        continue;
+      MergeSources(partition, TraceValue(key));
+      indexes.merge(ListRemainingExtremes(key, other, plan->inputs[1]));
+    }
+  }
+  indexes.merge(
+      ListUnmatchedExtremes(join.condition, ListExactSources(TraceColumns(plan->inputs[0])), partition));
+  return indexes;
+}
+
+std::set<size_t> LineageTracer::ListRemainingExtremes(const Origin& kept, const Origin& excluded,
+                                                      const PlanPtr& exclusions) {
+  std::vector<ExpressionPtr> conditions;
+  CollectRequiredConditions(exclusions, conditions);
+  const ExpressionPtr condition = MakeConjunction(conditions);
+  const std::set<Source>& columns = leaves_.at(excluded.scan_id).columns;
+  const auto reads_excluded_row = [&](const ExpressionPtr& operand) {
+    const Sources sources = TraceValue(operand);
+    return std::ranges::any_of(columns, [&](const Source& column) { return sources.contains(column); });
+  };
+  Sources partition;
+  for (const auto& [left, right] : ListEqualities(condition)) {
+    if (reads_excluded_row(left) != reads_excluded_row(right) && !GetColumns(left).empty() &&
+        !GetColumns(right).empty())
+      MergeSources(partition, TraceValue(reads_excluded_row(left) ? left : right));
+  }
+  std::set<size_t> omitted = ListUnmatchedExtremes(condition, columns, partition);
+  InsertAll(omitted, TraceExtremeRows(condition).if_false);
+  // Any number of rows can fail a further condition, unless the remaining rows must meet it too.
+  std::set<Source> required_selectors;
+  for (const ExpressionPtr& conjunct : SplitConjunction(condition)) {
+    if (!TraceExtremeRows(conjunct).if_false.empty()) continue;
+    std::map<ColumnReference, std::set<ColumnId>> scans_by_column;
+    for (const auto& [source, resolution] : TraceValue(conjunct)) {
+      if (source.IsDirect() && source.origin.column.table == kept.column.table)
+        scans_by_column[source.origin.column].insert(source.origin.scan_id);
+    }
+    for (const auto& [column, scans] : scans_by_column) {
+      if (scans.size() == 1 && !graph_.IsRowIdentifier({kept.scan_id, column}) &&
+          !partition.contains({kRowValue, {excluded.scan_id, column}}))
+        required_selectors.insert({kRowValue, {kept.scan_id, column}});
+    }
+  }
+  std::set<size_t> indexes;
+  for (const size_t index : omitted) {
+    ExtremeRows rows = extreme_rows_[index];
+    if (!rows.numbering.scans.contains(excluded.scan_id)) continue;
+    rows.numbering.scans = {kept.scan_id};
+    rows.required_selectors = required_selectors;
+    indexes.insert(extreme_rows_.size());
+    extreme_rows_.push_back(std::move(rows));
+  }
+  return indexes;
+}
+
+std::set<size_t> LineageTracer::ListRemainingExtremes(const ExpressionPtr& kept_key,
+                                                      const ExpressionPtr& excluded_key,
+                                                      const PlanPtr& exclusions) {
+  std::set<size_t> indexes;
+  for (const Source& kept : ListExactSources(TraceValue(kept_key))) {
+    for (const Source& excluded : ListExactSources(TraceValue(excluded_key))) {
+      if (CanOrderRows(kept) && kept.origin.column == excluded.origin.column &&
+          kept.origin != excluded.origin)
+        indexes.merge(ListRemainingExtremes(kept.origin, excluded.origin, exclusions));
+    }
+  }
+  return indexes;
+}
+
+void LineageTracer::RecordSetDifference(const PlanPtr& plan, const Aggregate& aggregate) {
+  const PlanPtr& input = plan->inputs[0];
+  if (input->GetIf<Union>() == nullptr || aggregate.calls.empty() ||
+      aggregate.calls.back().function != Function::kBoolAnd)
+    return;
+  const PlanPtr& exclusions = input->inputs.back();
+  for (size_t index = 0; index < input->columns.size(); ++index) {
+    InsertAll(extreme_row_columns_[plan->columns.back().id].if_true,
+              ListRemainingExtremes(MakeColumn(input->inputs.front()->columns[index]),
+                                    MakeColumn(exclusions->columns[index]), exclusions));
+  }
+}
+
 void LineageTracer::RecordExtremeRows(const PlanPtr& plan) {
   if (!options_.traces_positions) return;
   for (const auto& [column, definition] : ListDefinitions(plan))
     extreme_row_columns_[column].Merge(TraceExtremeRows(definition));
+  if (const auto* aggregate = plan->GetIf<Aggregate>()) RecordSetDifference(plan, *aggregate);
   const auto* join = plan->GetIf<Join>();
   if (join == nullptr && plan->GetIf<Filter>() == nullptr) return;
   const std::set<size_t> matched = TraceExtremeRows(GetExpressions(plan->op).front()).if_true;
@@ -256,6 +360,12 @@ void LineageTracer::RecordPickedNeighbor(const Window& window, const WindowCall&
       if (!CanOrderRows(order) || std::ranges::none_of(values, is_picked)) continue;
       tests.if_true = indexes;
       thresholds.erase(order);
+      // Few thresholds of the unique key name few rows, as few values of it do.
+      extreme_rows_.back().is_single_row =
+          numbering.keys.empty() && graph_.IsRowIdentifier(order.origin) &&
+          std::ranges::none_of(ListExactSources(thresholds), [&](const Source& threshold) {
+            return graph_.HasManyValues(threshold.origin);
+          });
     }
     std::erase_if(thresholds, [&](const auto& entry) {
       return !entry.first.IsDirect() || !graph_.IsHidden(entry.first.origin);
@@ -270,6 +380,12 @@ void LineageTracer::RecordPickedNeighbor(const Window& window, const WindowCall&
   pick.is_extreme =
       !pick.is_moving || (is_aggregate && (!frame.start || !frame.end) && frame.ContainsCurrentRow());
   if (!has_offset && frame.ContainsCurrentRow()) return;
+  pick.sort_keys = numbering.partition;
+  for (const SortKey& key : window.order) {
+    const std::set<Source> sources = ListExactSources(TraceValue(key.expression));
+    for (const Source& source : sources) pick.sort_keys.insert(source.origin);
+    if (std::ranges::any_of(sources, [&](const Source& source) { return CanOrderRows(source); })) break;
+  }
   // A constant differs from its default in the first or last rows alone.
   tests = GetColumns(call.arguments.at(0)).empty() ? ExtremeRowTests{indexes, indexes}
                                                    : ExtremeRowTests{.if_null = indexes};
@@ -277,8 +393,7 @@ void LineageTracer::RecordPickedNeighbor(const Window& window, const WindowCall&
 
 bool LineageTracer::GroupsByPartition(const RowNumbering& numbering, const IdentifiedScans& scans) const {
   std::set<ColumnReference> columns;
-  for (const Source& source :
-       graph_.AddEqualSources(ListExactSources(scans.group_sources), /*requires_many_values=*/false))
+  for (const Source& source : AddDeterminedSources(ListExactSources(scans.group_sources)))
     columns.insert(source.origin.column);
   const auto is_grouped = [&](const Origin& origin) {
     // An ASOF join links its keys without an equality.
@@ -310,6 +425,10 @@ bool LineageTracer::SelectsExtremeRows(const AggregateCall& call, const Identifi
     const auto& [numbering, column, is_single_row, required_selectors, thresholds] = extreme_rows_[index];
     if (!std::ranges::includes(std::views::keys(selectors_), required_selectors)) return false;
     for (const auto& [threshold, resolution] : thresholds) {
+      if (graph_.IsReleasable(threshold.origin) &&
+          (fixed_sources_.contains(threshold) || !graph_.HasManyValues(threshold.origin) ||
+           CountFilteredRows(scans.input, threshold.origin.scan_id) <= kFewValuesBound))
+        continue;
       const auto group = scans.group_sources.find(threshold);
       if (group == scans.group_sources.end() ||
           (!group->second.IsExact() &&

@@ -113,6 +113,7 @@ std::map<Source, GroupSize> LineageTracer::TraceLabels(const PlanPtr& input,
   constexpr double kSmallKeyValueCount = 64;
   double key_value_count = HasEntityKey(grouping) ? kSmallKeyValueCount : 1;
   if (has_key) key_value_count = kFewValuesBound;
+  const std::set<Source> determined = AddDeterminedSources(grouping);
   JoinLinks filtered_links = links_;
   if (HasFewNonlinearOperands(input)) filtered_links.RemoveNonlinearCallsOfAmounts();
   for (const ExpressionPtr& group : groups) {
@@ -145,6 +146,9 @@ std::map<Source, GroupSize> LineageTracer::TraceLabels(const PlanPtr& input,
           series_sizes[source][label.origin.scan_id] =
               static_cast<double>(std::min(options_.count_results(input, group), kFewValuesBound));
       }
+      if (graph_.HasManyChosenDates(label.origin) && resolution.IsExact() &&
+          options_.count_results(input, group) > kFewValuesBound)
+        TraceChosenDate(label, separated, grouping);
       if (!HasManyLabels(input, group, label.origin, resolution)) {
         for (const Source& source : separated) split.emplace(source, 1).first->second *= kFewValuesBound;
         continue;
@@ -153,7 +157,10 @@ std::map<Source, GroupSize> LineageTracer::TraceLabels(const PlanPtr& input,
       for (const Source& source : separated) {
         if (source.origin.is_row_number) grouping.insert(source);
         GroupSize& size = labeled.emplace(source, GroupSize::kSmall).first->second;
-        if (is_key) continue;
+        // A key can have many rows, each of which equals one value.
+        if (is_key &&
+            (!graph_.IsProtected(source) || (EqualsReleasableColumn(source) && !determined.contains(source))))
+          continue;
         size = GroupSize::kSingleRow;
         if (graph_.IsProtected(source) && resolution.IsExact() &&
             !options_.is_coarse_label(label.origin.column))
@@ -176,6 +183,45 @@ std::map<Source, GroupSize> LineageTracer::TraceLabels(const PlanPtr& input,
       grouping.insert(source);
   }
   return labeled;
+}
+
+bool LineageTracer::EqualsReleasableColumn(const Source& source) const {
+  return std::ranges::any_of(graph_.AddEqualSources({source}, /*requires_many_values=*/false),
+                             [&](const Source& equal) { return graph_.IsReleasable(equal.origin); });
+}
+
+std::set<Source> LineageTracer::AddDeterminedSources(std::set<Source> grouping) const {
+  for (size_t known_count = 0; std::exchange(known_count, grouping.size()) < grouping.size();) {
+    std::set<ColumnId> scans = graph_.ListScansWithUniqueKey(grouping, /*requires_many_values=*/true);
+    for (const Source& label : grouping) {
+      // As for a declared key, over 3 values per 4 rows identify most rows.
+      const Origin& origin = label.origin;
+      if (options_.traces_positions && origin.IsTableColumn() && !graph_.IsPrivate(origin) &&
+          graph_.HasManyValues(origin) &&
+          4 * CountColumnValues(origin) > 3 * leaves_.at(origin.scan_id).row_count)
+        scans.insert(origin.scan_id);
+    }
+    for (const ColumnId scan_id : scans) {
+      const std::set<Source>& columns = leaves_.at(scan_id).columns;
+      if (graph_.IsReleasable(columns.begin()->origin)) grouping.insert(columns.begin(), columns.end());
+    }
+    grouping = graph_.AddEqualSources(grouping, /*requires_many_values=*/false);
+  }
+  return grouping;
+}
+
+void LineageTracer::TraceChosenDate(const Source& label, const std::set<Source>& separated,
+                                    std::set<Source>& grouping) const {
+  // The groups of a hidden date share no rows, so their thresholds cannot be subtracted.
+  if (std::ranges::any_of(
+          graph_.AddEqualSources({label}, /*requires_many_values=*/false),
+          [&](const Source& equal) { return graph_.IsHidden(equal.origin) && graph_.IsTime(equal.origin); }))
+    return;
+  for (const Source& source : separated) {
+    if (graph_.IsProtected(source) && !graph_.IsTime(source.origin) &&
+        (!EqualsReleasableColumn(source) || links_.ListTestedOrigins(label.origin).contains(source.origin)))
+      grouping.insert(source);
+  }
 }
 
 bool LineageTracer::HasManyLabels(const PlanPtr& input, const ExpressionPtr& group, const Origin& label,

@@ -94,8 +94,17 @@ std::optional<DaysByLabels> JoinedCalendar::GroupDays(std::vector<ExpressionPtr>
 
 std::optional<bool> JoinedCalendar::EvaluateGroups(const std::vector<ExpressionPtr>& date_functions,
                                                    bool is_per_key) const {
-  if (!has_known_rows_) return std::nullopt;
   std::vector<ExpressionPtr> expressions;
+  if (!has_known_rows_) {
+    // The log can hold the days and the labels without another column that the query reads, such as a rate.
+    for (const Label& label : labels_) {
+      if (leaf_.CanEvaluate(label.group))
+        FindOrAppend(expressions, Substitute(label.group, leaf_.definitions));
+    }
+    const std::optional<DaysByLabels> groups = day_ ? GroupDays(std::move(expressions)) : std::nullopt;
+    return groups && HasCloseNarrowGroups(*groups, is_per_key, bucket_width_) ? std::optional(true)
+                                                                              : std::nullopt;
+  }
   for (const Label& label : labels_) FindOrAppend(expressions, label.expression);
   for (const ExpressionPtr& function : date_functions)
     FindOrAppend(expressions, Substitute(function, leaf_.definitions));
@@ -125,12 +134,11 @@ double JoinedCalendar::CountUnfilteredDays() const {
 }
 
 double JoinedCalendar::FindPeriod(const ExpressionPtr& label, const Origin& column) const {
-  if (has_known_rows_) {
+  // A manifest or a distinct count is the same for a month and for a label that changes daily.
+  if (has_known_rows_ || !options_.predates_logged_rows(column.column)) {
     const std::optional<DaysByLabels> groups = GroupDays({label});
     return groups ? MeasurePeriod(*groups) : 0;
   }
-  // A manifest is the same for a month and for a day of the month.
-  if (graph_.IsPrivate(column)) return 0;
   const std::string& table = column.column.table;
   const auto infer_period = [&](double day_count) {
     return InferPeriod(label->type, options_.get_bounds(leaf_.leaf, label),

@@ -68,7 +68,7 @@ std::set<Source> LineageTracer::TracePlan(const PlanPtr& plan) {
     TraceProjection(plan);
   } else if (const auto* aggregate = plan->GetIf<Aggregate>()) {
     // A list has an element for each group of its input.
-    if (std::ranges::none_of(aggregate->calls, ListsValues)) grouping.clear();
+    if (!OutputsList(*aggregate)) grouping.clear();
     grouping.merge(TraceAggregate(plan, *aggregate));
   } else if (const auto* window = plan->GetIf<Window>()) {
     TraceWindow(plan, *window);
@@ -187,6 +187,20 @@ ColumnSet LineageTracer::ListCallColumns(const ExpressionPtr& expression) {
   for (const ColumnId column : GetColumns(expression))
     columns.insert(call_columns_[column].begin(), call_columns_[column].end());
   return columns;
+}
+
+bool LineageTracer::OutputsList(const Aggregate& aggregate) {
+  std::vector<ExpressionPtr> copied_values = aggregate.groups;
+  for (const AggregateCall& call : aggregate.calls) {
+    if (ListsValues(call)) return true;
+    if (PicksValue(call)) copied_values.push_back(call.arguments.at(0));
+  }
+  const auto is_list = [&](ColumnId column) {
+    return grouped_calls_.contains(column) && grouped_calls_.at(column).lists_values;
+  };
+  return std::ranges::any_of(copied_values, [&](const ExpressionPtr& value) {
+    return std::ranges::any_of(ListCallColumns(value), is_list);
+  });
 }
 
 void LineageTracer::TraceLeaf(const PlanPtr& plan) {

@@ -82,6 +82,8 @@ struct PickedRow {
   Function function = Function::kNone;
   bool is_moving = false;  // each row of a window's partition can get another row's value
   bool is_extreme = true;  // among all rows of the partition, or among all on one side of the current row
+  std::set<Origin>
+      sort_keys;  // of a moving pick: the partition, and the order up to a column that CanOrderRows
 };
 
 // The first or the last row of each partition of `numbering`.
@@ -92,7 +94,15 @@ struct ExtremeRows {
   // An anti join tests these columns in its matching rows. Unless conditions test them in these rows too, any
   // number of rows can lack a match.
   std::set<Source> required_selectors;
-  Sources thresholds;  // the hidden left operand of an ASOF join, for each value of which it picks a row
+  // It has a row for each value of these, such as the hidden left operand of an ASOF join.
+  Sources thresholds;
+};
+
+// An inequality between `threshold` and a value of `column`.
+struct ThresholdTest {
+  Origin column;
+  ExpressionPtr threshold;
+  const PickedRow* neighbor = nullptr;  // the row that has the value; null for the current one
 };
 
 // The indexes of the ExtremeRows that a value separates from the other rows, by its result in them. A number
@@ -158,6 +168,8 @@ class LineageTracer {
   void ClassifyOutputs(const PlanPtr& plan);
   // The results of aggregate and window calls that `expression` is computed from.
   ColumnSet ListCallColumns(const ExpressionPtr& expression);
+  // Whether an output of `aggregate` can hold a list of values, its own or one of its input.
+  bool OutputsList(const Aggregate& aggregate);
   void TraceLeaf(const PlanPtr& plan);
   // The recipient may know an identifier, and divide by it.
   Factor DescribeHiddenFactor(const Origin& origin, const SqlType& type) const;
@@ -210,6 +222,13 @@ class LineageTracer {
   // ones to `grouping`.
   std::map<Source, GroupSize> TraceLabels(const PlanPtr& input, const std::vector<ExpressionPtr>& groups,
                                           std::set<Source>& grouping);
+  // Whether conditions equate `source` with a column of a releasable scan.
+  bool EqualsReleasableColumn(const Source& source) const;
+  // `grouping`, all that equals it, and the columns of each releasable scan of which it identifies a row.
+  std::set<Source> AddDeterminedSources(std::set<Source> grouping) const;
+  // Adds to `grouping` those of `separated` for which the repeated date `label` is a threshold or a code.
+  void TraceChosenDate(const Source& label, const std::set<Source>& separated,
+                       std::set<Source>& grouping) const;
   // The author of a number chooses its unit, so no width makes a bucket of it coarse.
   bool HasManyLabels(const PlanPtr& input, const ExpressionPtr& group, const Origin& label,
                      const Resolution& resolution) const;
@@ -370,8 +389,20 @@ class LineageTracer {
                                          const PickedRow& pick);
   ExtremeRowTests TraceExtremeCase(const ExpressionPtr& expression);
   ExtremeRowTests TraceExtremeRows(const ExpressionPtr& expression);
-  // The ExtremeRows among the left rows of `plan` that `join` finds no match for.
+  // The ExtremeRows among the rows of `left_sources` that `condition` finds no match for, within `partition`.
+  std::set<size_t> ListUnmatchedExtremes(const ExpressionPtr& condition, const std::set<Source>& left_sources,
+                                         const Sources& partition);
+  // The same among the left rows of `plan`.
   std::set<size_t> ListUnmatchedExtremes(const PlanPtr& plan, const Join& join);
+  // The ExtremeRows that remain of the scan of `kept` without those rows whose value of it occurs as
+  // `excluded` in `exclusions`.
+  std::set<size_t> ListRemainingExtremes(const Origin& kept, const Origin& excluded,
+                                         const PlanPtr& exclusions);
+  // The same for each pair of sources of the two keys that are one column of a table.
+  std::set<size_t> ListRemainingExtremes(const ExpressionPtr& kept_key, const ExpressionPtr& excluded_key,
+                                         const PlanPtr& exclusions);
+  // Does nothing unless the Aggregate `plan` implements EXCEPT or INTERSECT.
+  void RecordSetDifference(const PlanPtr& plan, const Aggregate& aggregate);
   void RecordExtremeRows(const PlanPtr& plan);
   // `window_call`, whose result is `column`, picks a value in a moving frame of `window`.
   void RecordPickedNeighbor(const Window& window, const WindowCall& window_call, ColumnId column,
@@ -380,6 +411,15 @@ class LineageTracer {
   bool GroupsByPartition(const RowNumbering& numbering, const IdentifiedScans& scans) const;
   // Whether `call` can read `value` in only the first or the last row of the key of each group.
   bool SelectsExtremeRows(const AggregateCall& call, const IdentifiedScans& scans, const Origin& value);
+
+  // neighbor_tracing.cc
+
+  // The lag, lead or similar call from which `operand` reads the sort key `column`, or null.
+  const PickedRow* FindNeighbor(const ExpressionPtr& operand, const Origin& column);
+  // The rows at which a sort key differs from its value in the neighbor that argument `index` reads.
+  ExtremeRowTests TraceKeyChange(const ExpressionPtr& comparison, size_t index);
+  // The rows in which a sort key, which argument `index` reads, and its neighbor enclose the other argument.
+  ExtremeRowTests TraceValidityInterval(const ExpressionPtr& comparison, size_t index);
 
   // window_tracing.cc
 
@@ -413,6 +453,7 @@ class LineageTracer {
   std::set<ColumnId> limited_scans_;              // of which a limit leaves very few rows
   std::set<Origin> asof_keys_;                    // that an ASOF join equates with a hidden column
   std::vector<ExtremeRows> extreme_rows_;
+  std::vector<ThresholdTest> threshold_tests_;
   std::set<size_t> selected_extreme_rows_;  // by filters and joins
   std::map<ColumnId, ExtremeRowTests> extreme_row_columns_;
   std::map<ExpressionPtr, ExtremeRowTests> extreme_row_expressions_;

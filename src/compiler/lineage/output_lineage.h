@@ -78,6 +78,10 @@ struct LineageOptions {
       };
   // Whether a column would be protected, but for its repeated dates.
   ColumnPredicate is_repeated_date = [](const ColumnReference&) { return false; };
+  // Whether a column of a releasable table would have many values, but for its repeated dates.
+  ColumnPredicate has_many_chosen_dates = [](const ColumnReference&) { return false; };
+  // Whether an earlier release added the large public table of a column, so that only statistics describe it.
+  ColumnPredicate predates_logged_rows = [](const ColumnReference&) { return false; };
   // IsSmallKey, of a hidden table.
   ColumnPredicate is_small_key = [](const ColumnReference&) { return false; };
   // Whether a public column has several rows per value.

@@ -48,7 +48,7 @@ bool LineageTracer::CoversGroups(const std::vector<TracedGroup>& outer_groups,
         grouping.insert(source);
     }
   }
-  grouping = graph_.AddEqualSources(grouping, /*requires_many_values=*/false);
+  grouping = AddDeterminedSources(grouping);
   const std::set<ColumnId> lookups = graph_.ListScansWithUniqueKey(grouping, /*requires_many_values=*/false);
   const auto is_grouped = [&](const Source& source) {
     return source.use == SourceUse::kRowSelector || lookups.contains(source.origin.scan_id) ||

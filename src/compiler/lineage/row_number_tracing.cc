@@ -184,8 +184,7 @@ PartitionExposure LineageTracer::ClassifyPartitions(const RowNumbering& numberin
         group_sources[{source.use, origin}].Merge(resolution);
     }
   }
-  const std::set<Source> grouping =
-      graph_.AddEqualSources(ListExactSources(group_sources), /*requires_many_values=*/false);
+  const std::set<Source> grouping = AddDeterminedSources(ListExactSources(group_sources));
   std::set<Origin> read_origins;
   for (const Source& source : grouping) read_origins.insert(source.origin);
   for (const Source& source : std::views::keys(group_sources)) {

@@ -45,6 +45,10 @@ bool SourceGraph::HasManyValues(const Origin& origin) const {
   return origin.IsTableColumn() ? options_.has_many_values(origin.column) : !origin.has_few_rows;
 }
 
+bool SourceGraph::HasManyChosenDates(const Origin& origin) const {
+  return origin.IsTableColumn() && options_.has_many_chosen_dates(origin.column);
+}
+
 bool SourceGraph::IsIdentifier(const Origin& origin) const {
   return origin.IsTableColumn() && IsIdentifierColumn(federation_, origin.column) && HasManyValues(origin);
 }

@@ -30,6 +30,8 @@ class SourceGraph {
   const SqlType& GetType(const Origin& origin) const;
   bool IsTime(const Origin& origin) const;
   bool HasManyValues(const Origin& origin) const;
+  // Whether `origin` is releasable, and would have many values but for its repeated dates.
+  bool HasManyChosenDates(const Origin& origin) const;
   // Whether `origin` has many values, and IsIdentifierColumn holds.
   bool IsIdentifier(const Origin& origin) const;
   // Whether `origin` is a unique key by itself, apart from the owner column.

@@ -6,6 +6,7 @@
 #include "compiler/lineage/column_cardinality.h"
 #include "compiler/lineage/count_conditions.h"
 #include "compiler/lineage/output_lineage.h"
+#include "compiler/lineage/public_plan_evaluator.h"
 #include "plan/plan_rewriting.h"
 
 namespace tercet {
@@ -81,18 +82,6 @@ class ReleaseRules {
   std::map<ColumnReference, bool> has_many_values_;
 };
 
-// Null unless the compiler has all rows that `plan` reads.
-const std::vector<SqlRow>* EvaluatePublicPlan(const PlanPtr& plan, PlanAnalyzer& analyzer) {
-  for (const auto& [table, columns] : ListScannedColumns(plan)) {
-    if (!analyzer.GetCatalog().public_rows.contains(table)) return nullptr;
-  }
-  try {
-    return &analyzer.GetDatabase().EvaluatePlan(plan);
-  } catch (const UserError&) {
-    return nullptr;  // a condition can fail on rows that the query's joins remove
-  }
-}
-
 // The cause and the remedies of the refusal of `source`.
 std::string FormatAdvice(const OutputSource& source, const OutputLineage& lineage,
                          const Federation& federation) {
@@ -127,6 +116,7 @@ std::vector<std::string> CheckReleasePolicy(const Query& query, const std::strin
                                             PlanAnalyzer& analyzer) {
   const Federation& federation = analyzer.GetCatalog().federation;
   ReleaseRules rules(analyzer.GetCatalog(), recipient);
+  PublicPlanEvaluator evaluator(analyzer.GetCatalog(), analyzer.GetDatabase(), query.root);
   const LineageOptions options{
       .has_many_values = [&](const ColumnReference& column) { return rules.HasManyValues(column); },
       .is_protected = [&](const ColumnReference& column) { return rules.IsProtected(column); },
@@ -153,13 +143,24 @@ std::vector<std::string> CheckReleasePolicy(const Query& query, const std::strin
           [&](const std::string& table, const std::set<size_t>& columns) {
             return BoundMatches(analyzer.GetCatalog(), table, columns);
           },
-      .evaluate_plan = [&](const PlanPtr& plan) { return EvaluatePublicPlan(plan, analyzer); },
+      .evaluate_plan = [&](const PlanPtr& plan) { return evaluator.EvaluatePlan(plan); },
       .get_bounds = [&](const PlanPtr& input,
                         const ExpressionPtr& expression) { return analyzer.GetBounds(input, expression); },
       .is_repeated_date =
           [&](const ColumnReference& column) {
             return rules.IsHiddenTime(column) &&
                    HasManyRepeatedDates(analyzer.GetCatalog(), column, recipient);
+          },
+      .has_many_chosen_dates =
+          [&](const ColumnReference& column) {
+            return rules.IsReleasable(column.table) &&
+                   HasManyRepeatedDates(analyzer.GetCatalog(), column, recipient);
+          },
+      .predates_logged_rows =
+          [&](const ColumnReference& column) {
+            const auto& statistics = analyzer.GetCatalog().public_statistics;
+            return statistics.contains(column.table) &&
+                   !statistics.at(column.table).columns.at(column.column).encoded_rows;
           },
       .is_small_key =
           [&](const ColumnReference& column) {

@@ -59,6 +59,102 @@ TEST(PickedRowsTest, RefusesTheLatestRowPerKeyButNotTheirTotal) {
                         "c.customer = l.customer AND day >= opened"));
 }
 
+TEST(PickedRowsTest, RefusesTheExclusionOfAllOtherRowsOfAKey) {
+  const auto list_exclusions = [](const std::string& rows) {
+    return std::vector<std::string>{
+        "loans WHERE id NOT IN (SELECT loans.id FROM " + rows + ")",
+        "loans WHERE (customer, opened) NOT IN (SELECT loans.customer, loans.opened FROM " + rows + ")",
+        "loans ANTI JOIN (SELECT DISTINCT loans.id FROM " + rows + ") USING (id)",
+        "loans LEFT JOIN (SELECT loans.id AS old FROM " + rows + ") ON id = old WHERE old IS NULL",
+        "loans WHERE id IN (SELECT id FROM loans EXCEPT SELECT loans.id FROM " + rows + ")",
+        "(FROM loans EXCEPT SELECT loans.* FROM " + rows + ")"};
+  };
+  for (const char* excluded :
+       {"loans JOIN loans later USING (customer) WHERE later.id > loans.id",
+        "loans, loans later WHERE later.customer = loans.customer AND later.opened > loans.opened",
+        "loans WHERE EXISTS ({0} AND other.opened > loans.opened)",
+        "loans WHERE opened < (SELECT max(opened) {0})",
+        "loans WHERE id NOT IN (SELECT max(id) FROM loans GROUP BY customer)",
+        "loans QUALIFY lead(id) {1} IS NOT NULL", "loans QUALIFY row_number() {1} > 1"}) {
+    for (const std::string& rows : list_exclusions(excluded)) {
+      EXPECT_TRUE(IsRefused("customer", rows.c_str())) << rows;
+      EXPECT_FALSE(IsRefused("currency", rows.c_str())) << rows;
+    }
+  }
+  for (const char* excluded :
+       {"loans JOIN loans copy USING (customer, opened, amount) WHERE copy.id < loans.id",
+        "loans WHERE EXISTS ({0} AND other.opened < loans.opened AND other.currency = 'USD')",
+        "loans WHERE currency = 'USD' AND opened < (SELECT max(opened) {0})",
+        "loans WHERE EXISTS ({0} AND other.opened BETWEEN loans.opened + 1 AND loans.opened + 30)",
+        "loans WHERE amount > 9"}) {
+    for (const std::string& rows : list_exclusions(excluded))
+      EXPECT_FALSE(IsRefused("customer", rows.c_str())) << rows;
+  }
+}
+
+TEST(PickedRowsTest, RefusesOneRowPerKeyThatANeighborSelects) {
+  const std::string intervals = "(SELECT *, lead(opened) {1} AS valid_to FROM loans) ";
+  for (const auto& [groups, rows] : std::vector<std::pair<const char*, std::string>>{
+           {"customer, day",
+            intervals + "JOIN small_calendar ON opened <= day AND day < valid_to WHERE is_month_end"},
+           {"customer",
+            intervals +
+                "JOIN small_calendar ON day BETWEEN opened AND valid_to - 1 WHERE day = '2022-01-01'"},
+           {"customer", intervals + "WHERE coalesce(valid_to, DATE '9999-12-31') > DATE '2021-06-30' AND "
+                                    "opened < DATE '2021-07-01'"},
+           {"customer, year(opened)", intervals + "WHERE year(valid_to) <> year(opened)"},
+           {"customer, year(opened)", "(FROM loans QUALIFY lag(year(opened)) {1} < year(opened))"},
+           {"customer", "(FROM loans QUALIFY lag(customer) OVER (ORDER BY customer, opened) <> customer)"},
+           {"customer", "(FROM loans QUALIFY lag(customer) {1} IS DISTINCT FROM customer)"}}) {
+    EXPECT_TRUE(IsRefused(groups, rows.c_str())) << rows;
+    EXPECT_FALSE(IsRefused("currency", rows.c_str())) << rows;
+  }
+  for (const std::string& rows : std::vector<std::string>{
+           intervals + "JOIN small_calendar ON opened <= day AND day < valid_to",
+           intervals + "WHERE opened <= DATE '2022-12-31' AND valid_to > DATE '2021-01-01'",
+           intervals + "WHERE valid_to > opened + 30", intervals + "WHERE valid_to < closed",
+           intervals + "WHERE last_day(valid_to) <> last_day(opened)",
+           "(FROM loans QUALIFY lag(currency) {1} <> currency)",
+           "(FROM loans QUALIFY lag(customer) OVER (ORDER BY customer, opened) = customer)"})
+    EXPECT_FALSE(IsRefused("customer", rows.c_str())) << rows;
+}
+
+TEST(PickedRowsTest, ALabelThatIdentifiesAKeyCountsAsThatKey) {
+  for (const std::string latest :
+       {"(SELECT customer, arg_max(amount, opened) AS amount FROM loans GROUP BY 1)",
+        "(FROM loans QUALIFY row_number() {1} = 1)",
+        "(FROM loans WHERE id IN (SELECT max(id) FROM loans GROUP BY customer))"}) {
+    const std::string rows = latest + " JOIN accounts USING (customer) JOIN register USING (customer)";
+    for (const char* label : {"number", "legal_name"})
+      EXPECT_TRUE(IsRefused(label, rows.c_str())) << label << rows;
+    for (const char* label : {"branch", "postal_code"})
+      EXPECT_FALSE(IsRefused(label, rows.c_str())) << label << rows;
+  }
+}
+
+TEST(PickedRowsTest, ARecipientsKeyIsALabelLikeAnyOther) {
+  for (const char* rows :
+       {"accounts a ASOF JOIN loans ON a.customer >= id", "accounts a JOIN loans ON a.customer <> id",
+        "accounts a JOIN loans ON branch >= amount", "accounts a JOIN loans ON branch = id"})
+    EXPECT_TRUE(IsRefused("a.customer", rows)) << rows;
+  EXPECT_FALSE(IsRefused("a.customer", "accounts a JOIN loans USING (customer) WHERE amount > branch"));
+  EXPECT_TRUE(IsRefused("currency", "(VALUES (17)) t(k) ASOF JOIN loans ON k >= id"));
+}
+
+TEST(PickedRowsTest, ARecipientsRepeatedDatesAreManyThresholds) {
+  for (const char* call :
+       {"sum(least(amount, day - DATE '2020-01-01'))", "sum(abs(amount - (day - DATE '2020-01-01')))",
+        "sum(least(amount, doy))", "count(*) FILTER (amount <= day - DATE '2020-01-01')",
+        "sum(amount) FILTER (id = day - DATE '2020-01-01')"}) {
+    for (const char* rows : {"loans, repeated_calendar", "loans JOIN repeated_calendar ON opened <= day"})
+      EXPECT_TRUE(IsRefused("day", rows, call)) << call << rows;
+  }
+  for (const char* rows :
+       {"loans JOIN repeated_calendar ON opened <= day", "loans JOIN repeated_calendar ON id = doy",
+        "loans JOIN repeated_calendar ON reported = day AND amount > doy"})
+    EXPECT_FALSE(IsRefused("day", rows)) << rows;
+}
+
 TEST(PickedRowsTest, AnAsofJoinPicksOneRowPerKeyAndThreshold) {
   const auto is_refused = [](const char* threshold) {
     return IsRefusedAsRowLevel(fmt::format(

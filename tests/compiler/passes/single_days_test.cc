@@ -9,8 +9,8 @@
 namespace tercet {
 namespace {
 
-constexpr std::array kCalendars = {"small_calendar", "large_calendar", "private_calendar", "ranged_calendar",
-                                   "keyed_calendar"};
+constexpr std::array kCalendars = {"small_calendar",  "large_calendar", "private_calendar",
+                                   "ranged_calendar", "keyed_calendar", "logged_calendar"};
 
 struct Report {
   const char* groups;
@@ -84,6 +84,19 @@ TEST(SingleDaysTest, PrivateLabelsNeedADeclaredBound) {
       EXPECT_FALSE(IsRefused({groups, "FULL JOIN {0} ON opened = day"}, calendar)) << calendar << groups;
   }
   EXPECT_FALSE(IsRefused({"last_day(opened), doy", "LEFT JOIN private_days ON opened = day"}));
+}
+
+TEST(SingleDaysTest, TheLoggedRowsOfALargeCalendarDecide) {
+  for (const Report& report : std::vector<Report>{
+           {"customer, day", "JOIN {0} ON opened <= day WHERE is_month_end AND y < 2025"},
+           {"customer, day", "JOIN {0} ON opened <= day AND closed > day WHERE m = 12 AND d = 31"},
+           {"customer, y, m, ym, month_name", "JOIN {0} ON opened = day"},
+           {"y, m, month_name, w", "JOIN {0} ON opened = day AND currency <> doy::VARCHAR"},
+           {"y, m, dow", "FULL JOIN {0} ON opened = day"}})
+    EXPECT_FALSE(IsRefused(report, "logged_calendar")) << report.groups << " " << report.clauses;
+  for (const char* clauses :
+       {"JOIN {0} ON opened <= day WHERE dow < 6 AND ym = 202103", "JOIN {0} ON opened <= day WHERE doy = 1"})
+    EXPECT_TRUE(IsRefused({"customer, day", clauses}, "logged_calendar")) << clauses;
 }
 
 TEST(SingleDaysTest, RefusesFewConsecutiveDaysPerKey) {

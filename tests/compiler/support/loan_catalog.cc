@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "catalog/encoded_column.h"
 #include "common/duckdb.h"
 #include "common/error.h"
 #include "compiler/import/importer.h"
@@ -95,6 +96,25 @@ Catalog MakeLoanCatalog() {
   AddPublicTable(catalog, "small_calendar", make_calendar(1461));
   AddPublicTable(catalog, "short_calendar", make_calendar(200));
   AddPublicTable(catalog, "large_calendar", make_calendar(11322));
+  const RowSet logged_rows = make_calendar(11322);
+  AddPublicTable(catalog, "logged_calendar", logged_rows);
+  for (size_t index = 0; index < logged_rows.column_names.size(); ++index) {
+    std::vector<SqlValue> values;
+    values.reserve(logged_rows.rows.size());
+    for (const SqlRow& row : logged_rows.rows) values.push_back(row[index]);
+    catalog.public_statistics.at("logged_calendar").columns[index].encoded_rows =
+        logged_rows.column_names[index] == "doy" ? "" : EncodeColumn(values);
+  }
+  AddPublicTable(catalog, "register",
+                 connection.QueryRows("SELECT range AS customer, 'N' || range AS legal_name, range % 300 AS "
+                                      "postal_code FROM range(2000)"));
+  AddPrivateTable(
+      catalog, "accounts", "office",
+      connection.QueryRows(
+          "SELECT range AS customer, 'A' || range AS number, range % 300 AS branch FROM range(2000)"))
+      .unique_keys = {{0}, {1}};
+  AddPrivateTable(catalog, "repeated_calendar", "office", make_calendar(1461));
+  catalog.manifests.at("repeated_calendar").at("office").columns[0].has_repeated_dates = true;
   AddPrivateTable(catalog, "private_calendar", "office", make_calendar(1461));
   AddPrivateTable(catalog, "private_days", "office", make_calendar(200));
   AddPrivateTable(catalog, "keyed_calendar", "office", make_calendar(1461), {{1, 2, 4, 5}});
