@@ -46,7 +46,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BatchRecord, batch_id, request_h
                                                 absent_owners, fingerprint_seed, sort_divisor,
                                                 partition_divisor, size_index, disk_percent, rerun_of,
                                                 rerun_queries, is_partitioned, unaffected_queries,
-                                                index_builders, counts_absent_inputs)
+                                                index_builders, counts_absent_inputs, compares_table_parts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BatchAliasRecord, batch_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PublishedSize, statistic_id, tables, bound)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SizeRecord, versions, sizes, base_index)

@@ -176,6 +176,8 @@ struct BatchRecord {
   std::set<std::string> index_builders;  // of the plan's hybrid indexes; affects only the order of batches
   // A table of the recipient that an earlier run read, and that this batch lacks, counts as a changed input.
   bool counts_absent_inputs = false;
+  // The rule on answers with and without an owner applies to its part of each table.
+  bool compares_table_parts = false;
 };
 
 // The author has repeated another organization's batch, which is from now on the author's batch of that ID.

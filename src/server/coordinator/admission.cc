@@ -197,7 +197,8 @@ BatchRecord MakeBatchRecord(const CoordinatorContext& context, const BatchReques
                     .queries = MakeBatchQueries(request),
                     .business_date = request.business_date,
                     .absent_owners = request.absent_owners,
-                    .counts_absent_inputs = true};
+                    .counts_absent_inputs = true,
+                    .compares_table_parts = true};
   CheckDeliveries(context, request, batch.versions);
   if (const auto owners = ListMeasuringOwners(context, &batch); !owners.empty())
     throw EnvironmentError(fmt::format("{}{}", kSizeBoundWaitMessage, fmt::join(owners, ", ")));
