@@ -84,6 +84,30 @@ std::string CanonicalizeValue(const std::string& type, std::string_view text) {
   return number == nullptr ? std::get<std::string>(value) : FormatScaledInteger(*number, parsed_type.scale);
 }
 
+std::map<int, std::string> ListRescaledArguments(const QueryParameter& parameter, std::string_view value) {
+  const SqlType type = ParseType(parameter.type);
+  if (!IsIntegerOrDecimal(type)) return {};
+  constexpr int kMaxPrecision = 38;
+  const BigInt number = std::get<BigInt>(ParseValue(type, std::string(value)));
+  const auto precision = static_cast<int>(GetTypeRange(type).maximum.get_str().size());
+  std::map<int, std::string> arguments = {{type.scale, FormatScaledInteger(number, type.scale)}};
+  for (int scale = 0; scale <= std::max(type.scale, kMaxRaisedScale); ++scale) {
+    // DuckDB keeps arithmetic on narrow operands within 18 digits, which a higher scale would exceed sooner.
+    const int width =
+        scale > type.scale ? std::max(precision + scale - type.scale, kMaxInt64Precision + 1) : precision;
+    const BigInt product = number * GetPowerOfTen(scale);
+    if (width > kMaxPrecision || product % GetPowerOfTen(type.scale) != 0) continue;
+    arguments.emplace(scale,
+                      fmt::format("{}::{}", FormatScaledInteger(product / GetPowerOfTen(type.scale), scale),
+                                  MakeDecimalType(width, scale).name));
+  }
+  return arguments;
+}
+
+std::string GetArgumentValue(const QueryParameter& parameter, const std::string& argument) {
+  return IsIntegerOrDecimal(ParseType(parameter.type)) ? argument.substr(0, argument.find("::")) : argument;
+}
+
 std::string DescribeParameter(const QueryParameter& parameter) {
   if (parameter.is_range)
     return fmt::format("{} between {}", parameter.type, fmt::join(parameter.values, " and "));
@@ -104,9 +128,15 @@ QueryArguments QueryTemplate::SelectArguments(const QueryArguments& arguments) c
   for (const auto& [name, parameter] : parameters) {
     try {
       if (!arguments.contains(name)) throw UserError(fmt::format("pass a value with --param {}=VALUE", name));
-      const std::string& value = selected[name] = CanonicalizeValue(parameter.type, arguments.at(name));
+      const std::string& argument = arguments.at(name);
+      const std::string text = GetArgumentValue(parameter, argument);
+      const std::string value = CanonicalizeValue(parameter.type, text);
       if (!IsPermitted(parameter, value))
         FailValue(value, "a permitted value: " + DescribeParameter(parameter));
+      const auto is_argument = [&](const auto& entry) { return entry.second == argument; };
+      if (text != argument && std::ranges::none_of(ListRescaledArguments(parameter, value), is_argument))
+        FailValue(argument, "a value of type " + parameter.type);
+      selected[name] = text == argument ? value : argument;
     } catch (const UserError& error) {
       throw UserError(fmt::format("parameter ${}: {}", name, error.what()));
     }
@@ -121,7 +151,10 @@ std::string QueryTemplate::BindArguments(const QueryArguments& arguments) const 
   for (size_t index = 0; index < placeholders.size(); ++index) {
     const std::string& name = placeholders[index];
     if (!selected.contains(name)) throw UserError(fmt::format("parameter ${} is not declared", name));
-    sql += fmt::format("CAST({} AS {}){}", QuoteString(selected.at(name)), parameters.at(name).type,
+    const std::string& argument = selected.at(name);
+    const std::string value = GetArgumentValue(parameters.at(name), argument);
+    sql += fmt::format("CAST({} AS {}){}", QuoteString(value),
+                       value == argument ? parameters.at(name).type : argument.substr(value.size() + 2),
                        fragments[index + 1]);
     if (sql.size() > kMaxBoundSqlBytes)
       throw UserError(fmt::format("the query and its arguments exceed {} bytes", kMaxBoundSqlBytes));

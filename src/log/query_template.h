@@ -9,8 +9,11 @@
 
 namespace tercet {
 
-// By parameter name, without the dollar sign.
+// By parameter name, without the dollar sign. A number may be one of ListRescaledArguments.
 using QueryArguments = std::map<std::string, std::string>;
+
+// A rescaled argument raises no scale above this, which leaves 26 digits before an overflow.
+inline constexpr int kMaxRaisedScale = 12;
 
 struct QueryParameter {
   std::string type;  // BOOLEAN, an integer type, DECIMAL(p,s), DATE or VARCHAR
@@ -40,6 +43,11 @@ struct QueryTemplate {
 
 // The one spelling of `text` as a value of `type`, such as "1.50" for "+1.5". Throws UserError.
 std::string CanonicalizeValue(const std::string& type, std::string_view text);
+// By scale, the arguments that bind `value` at that scale, such as "1.5::DECIMAL(6,1)". Empty unless it is a
+// number. A scale can change a query's meaning, which server/sql/template_meaning.h checks. Throws UserError.
+std::map<int, std::string> ListRescaledArguments(const QueryParameter& parameter, std::string_view value);
+// `argument` without the type that ListRescaledArguments appends.
+std::string GetArgumentValue(const QueryParameter& parameter, const std::string& argument);
 // "DATE between 2026-01-01 and 2026-12-31"
 std::string DescribeParameter(const QueryParameter& parameter);
 // The days from 1970-01-01 to `date`. Throws UserError unless it has the form YYYY-MM-DD.

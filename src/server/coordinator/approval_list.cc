@@ -174,16 +174,22 @@ std::vector<std::string> ListApprovedTemplates(const CoordinatorContext& context
 
 std::vector<Submission> ListTemplateSubmissions(const CoordinatorContext& context,
                                                 const std::string& statement,
-                                                const std::string& logged_template_id) {
+                                                const BatchQuery* logged_query) {
   std::vector<Submission> submissions;
-  for (const std::string& sql : ListApprovedTemplates(context, logged_template_id)) {
+  for (const std::string& sql :
+       ListApprovedTemplates(context, logged_query != nullptr ? logged_query->template_id : "")) {
     const std::optional<QueryTemplate> query_template = ParseTemplate(sql);
-    const auto arguments = query_template ? MatchTemplate(*query_template, statement) : std::nullopt;
+    auto arguments = query_template ? MatchTemplate(*query_template, statement) : std::nullopt;
     if (!arguments) continue;
     const bool is_permitted = PermitsArguments(*query_template, *arguments);
     if (is_permitted &&
         !HasMeaningOfTemplate(context.federation, statement, query_template->BindArguments(*arguments)))
       continue;
+    // A batch that ran with the declared scales is repeated with them.
+    if (is_permitted &&
+        (logged_query == nullptr || logged_query->arguments != query_template->SelectArguments(*arguments)))
+      arguments = MatchConversionScales(context.federation, statement, sql, *arguments);
+    if (!arguments) continue;
     submissions.push_back({sql, *arguments, is_permitted});
     submissions.push_back({MakeCanonicalLayout(sql), *arguments, is_permitted});
   }
@@ -291,7 +297,7 @@ BatchRequest MatchApprovedQuery(const CoordinatorContext& context, BatchRequest 
   // A template declares the types itself.
   const std::string normalized =
       NormalizeSql(statement.uncast_sql.empty() ? statement.sql : statement.uncast_sql);
-  std::ranges::move(ListTemplateSubmissions(context, normalized, batch ? logged_query->template_id : ""),
+  std::ranges::move(ListTemplateSubmissions(context, normalized, logged_query),
                     std::back_inserter(submissions));
   const Submission& best = *std::ranges::max_element(submissions, {}, [&](const Submission& submission) {
     const bool is_logged = batch && !submission.arguments.empty() &&

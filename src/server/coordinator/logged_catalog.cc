@@ -6,6 +6,7 @@
 #include "server/api/request_validation.h"
 #include "server/coordinator/pending_policy.h"
 #include "server/coordinator/policy_service.h"
+#include "server/sql/template_meaning.h"
 
 namespace tercet {
 
@@ -137,6 +138,11 @@ CompileInput MakeCompileInput(const CoordinatorContext& context, const BatchReco
     if (batch.queries[query].absent_owners !=
         ListAbsentOwners(context.federation, batch, batch.queries[query].tables))
       throw UserError(batch.queries[query].name + " omits other owners than the log lists");
+    const std::set<std::string> template_texts = context.log.ReadState([&](const LogState& state) {
+      return state.GetApprovals().ListTemplateTexts(batch.queries[query].template_id);
+    });
+    for (const std::string& sql : template_texts)
+      CheckRescaledArguments(context.federation, sql, batch.queries[query].arguments);
     input.queries.push_back({batch.queries[query].name, batch.queries[query].sql});
   }
   return input;

@@ -124,6 +124,16 @@ std::optional<BigInt> EvaluateInteger(const json& expression) {
   return name == "+" ? BigInt(*left + *right) : BigInt(*left - *right);
 }
 
+// A bound on the digits of the exact `expression` at its scale.
+size_t CountDigits(const json& expression) {
+  const json& type = GetType(expression);
+  if (type.at("id") != "DECIMAL") return 0;  // an integer is rounded once
+  const json text = expression.value(json::json_pointer("/child/value/value"), json());
+  if (!text.is_string()) return type.at("type_info").at("width");
+  const auto& number = text.get_ref<const std::string&>();
+  return std::min(number.find('.'), number.size()) + GetScale(type);
+}
+
 // A bound plan without the types of its constants and the casts that change no value.
 class PlanOutline {
  public:
@@ -150,17 +160,54 @@ class PlanOutline {
   }
 
   PlanChange ClassifyChange(const PlanOutline& changed) const {
-    if (!HasSameOutline(changed) ||
+    if (!HasSameRoundings(changed) ||
         !std::ranges::equal(overflow_bit_counts_, changed.overflow_bit_counts_, std::less_equal()))
       return PlanChange::kOther;
     return overflow_bit_counts_ == changed.overflow_bit_counts_ ? PlanChange::kNone : PlanChange::kWidening;
+  }
+
+  // The total difference between the scales of the conversions that either plan can round twice. Requires
+  // HasSameOutline.
+  size_t MeasureScaleDistance(const PlanOutline& other) const {
+    size_t distance = 0;
+    for (size_t index = 0; index < scales_.size(); ++index) {
+      const ValueScale& left = scales_[index];
+      const ValueScale& right = other.scales_.at(index);
+      if (left.can_round_twice || right.can_round_twice)
+        distance += std::max(left.converted_scale, right.converted_scale) -
+                    std::min(left.converted_scale, right.converted_scale);
+    }
+    return distance;
+  }
+
+  bool HasSameRoundings(const PlanOutline& other) const {
+    return HasSameOutline(other) && MeasureScaleDistance(other) == 0;
+  }
+
+  bool PermitsRescaling(const PlanOutline& rescaled) const {
+    return HasSameOutline(rescaled) &&
+           std::ranges::equal(scales_, rescaled.scales_, [](const ValueScale& left, const ValueScale& right) {
+             return right.scale <= std::max<size_t>(left.scale, kMaxRaisedScale);
+           });
   }
 
  private:
   struct ValueScale {
     size_t scale = SIZE_MAX;
     size_t rounded_scale = SIZE_MAX;  // by the casts of the value
+    // Its first conversion to a floating-point number.
+    bool is_converted = false;
+    size_t converted_scale = 0;
+    bool can_round_twice = false;
   };
+
+  // `operand` is the last expression of `scales_`, with its casts.
+  void AddConversion(const json& operand, size_t max_exact_digit_count) {
+    ValueScale& value = scales_.back();
+    if (GetTypeFamily(GetType(operand)) != "exact" || std::exchange(value.is_converted, true)) return;
+    value.converted_scale = GetScale(GetType(operand));
+    value.can_round_twice = CountDigits(operand) > max_exact_digit_count;
+  }
 
   void AddScale(const json& expression) {
     ValueScale& added = scales_.emplace_back();
@@ -179,6 +226,9 @@ class PlanOutline {
         family == "exact" && scale < GetScale(GetType(child)))
       scales_.back().rounded_scale = std::min(scales_.back().rounded_scale, scale);
     if (family == GetTypeFamily(GetType(child))) return outline;
+    constexpr size_t kExactFloatDigitCount = 7;  // 10^7 < 2^24
+    if (family == "FLOAT") AddConversion(child, kExactFloatDigitCount);
+    if (family == "DOUBLE") AddConversion(child, std::numeric_limits<double>::digits10);
     // The text of a DECIMAL depends on its scale, and that of a TIMESTAMP has a time.
     if (family == "VARCHAR" || (family == "DOUBLE" && IsRoundedTwice(child))) {
       const json& type = GetType(child);
@@ -228,6 +278,10 @@ class PlanOutline {
         if (kScalarKeys.contains(key)) outline.push_back(child);
       } else if (key != "function_data" && !key.ends_with("arguments")) {
         outline.push_back(MakeOutline(child));
+        // An average converts a sum of any number of rows.
+        if (key == "children" &&
+            (node.value("name", json()) == "avg" || node.value("name", json()) == "mean"))
+          AddConversion(child.back(), 0);
       }
     }
     return outline;
@@ -240,20 +294,95 @@ class PlanOutline {
   json outline_;
 };
 
+json BindText(PublicDatabase& database, const std::string& sql) {
+  return json::parse(database.SerializePlan(sql), nullptr, /*allow_exceptions=*/false);
+}
+
+QueryArguments ListValues(const QueryTemplate& query_template, QueryArguments arguments) {
+  for (const auto& [name, parameter] : query_template.parameters)
+    arguments[name] = GetArgumentValue(parameter, arguments[name]);
+  return arguments;
+}
+
+// The meaning of a template does not depend on the values that one of its owners permits.
+QueryTemplate PermitValues(QueryTemplate query_template, const QueryArguments& values) {
+  for (auto& [name, parameter] : query_template.parameters)
+    parameter = {parameter.type, {CanonicalizeValue(parameter.type, values.at(name))}};
+  return query_template;
+}
+
+// The plans of a template with one value for each parameter, at any scale.
+class TemplateRescaler {
+ public:
+  TemplateRescaler(PublicDatabase& database, const QueryTemplate& query_template,
+                   const QueryArguments& arguments)
+      : database_(database),
+        values_(ListValues(query_template, arguments)),
+        template_(PermitValues(query_template, values_)),
+        declared_(BindText(database, template_.BindArguments(values_))) {}
+
+  // std::nullopt if `arguments` change the meaning.
+  std::optional<PlanOutline> BindRescaled(const QueryArguments& arguments) const {
+    PlanOutline outline(BindText(database_, template_.BindArguments(arguments)));
+    return declared_.PermitsRescaling(outline) ? std::optional(std::move(outline)) : std::nullopt;
+  }
+
+  // Tries the scales with which the values are written. A cast or the context can give a literal another one,
+  // so it then varies one parameter at a time. Returns null if no arguments match `statement`.
+  json FindArguments(const PlanOutline& statement) const {
+    QueryArguments best = values_;
+    size_t distance = declared_.MeasureScaleDistance(statement);
+    const auto try_arguments = [&](const QueryArguments& arguments) {
+      const std::optional<PlanOutline> outline = distance == 0 ? std::nullopt : BindRescaled(arguments);
+      if (!outline || !outline->CanReplace(statement) || outline->MeasureScaleDistance(statement) >= distance)
+        return;
+      distance = outline->MeasureScaleDistance(statement);
+      best = arguments;
+    };
+    QueryArguments written = values_;
+    for (auto& [name, value] : written) {
+      const auto candidates = ListRescaledArguments(template_.parameters.at(name), value);
+      const auto scale = static_cast<int>(value.size() - 1 - std::min(value.find('.'), value.size() - 1));
+      if (candidates.contains(scale)) value = candidates.at(scale);
+    }
+    try_arguments(written);
+    for (const auto& [name, value] : values_) {
+      for (const auto& [scale, argument] : ListRescaledArguments(template_.parameters.at(name), value)) {
+        QueryArguments arguments = best;
+        arguments[name] = argument;
+        try_arguments(arguments);
+      }
+    }
+    return distance == 0 ? json(best) : json();
+  }
+
+ private:
+  PublicDatabase& database_;
+  QueryArguments values_;
+  QueryTemplate template_;
+  PlanOutline declared_;
+};
+
 json CompareBoundPlans(const json& request) {
   PublicDatabase database(Catalog{ParsePolicyDocument(request.at("policy").get<PolicyDocument>())});
-  const auto bind_text = [&](const char* key) {
-    return json::parse(database.SerializePlan(request.at(key)), nullptr, /*allow_exceptions=*/false);
-  };
+  const auto bind_text = [&](const char* key) { return BindText(database, request.at(key)); };
+  if (request.contains("template")) {
+    const auto arguments = request.at("arguments").get<QueryArguments>();
+    const TemplateRescaler rescaler(
+        database, ParseTemplate(request.at("template").get<std::string>()).value(), arguments);
+    if (!request.contains("statement")) return rescaler.BindRescaled(arguments).has_value();
+    const json statement = bind_text("statement");
+    return statement.contains("plans") ? rescaler.FindArguments(PlanOutline(statement)) : json(arguments);
+  }
   const json statement = bind_text("statement");
   if (request.contains("other_statement"))
     return statement.contains("plans") &&
-           PlanOutline(bind_text("other_statement")).HasSameOutline(PlanOutline(statement));
+           PlanOutline(bind_text("other_statement")).HasSameRoundings(PlanOutline(statement));
   return !statement.contains("plans") ||
          PlanOutline(bind_text("bound_template")).CanReplace(PlanOutline(statement));
 }
 
-bool CallComparison(const Federation& federation, json request) {
+json CallComparison(const Federation& federation, json request) {
   request["policy"] = MakePolicyDocument(federation);
   try {
     return CallIsolatedCached(kCompareBoundPlans, request, kCompilationLimits);
@@ -274,6 +403,24 @@ bool HasMeaningOfTemplate(const Federation& federation, const std::string& state
 bool HasSameMeaning(const Federation& federation, const std::string& statement,
                     const std::string& other_statement) {
   return CallComparison(federation, {{"statement", statement}, {"other_statement", other_statement}});
+}
+
+std::optional<QueryArguments> MatchConversionScales(const Federation& federation,
+                                                    const std::string& statement,
+                                                    const std::string& template_sql,
+                                                    const QueryArguments& arguments) {
+  const json result = CallComparison(
+      federation, {{"statement", statement}, {"template", template_sql}, {"arguments", arguments}});
+  return result.is_object() ? std::optional(result.get<QueryArguments>()) : std::nullopt;
+}
+
+void CheckRescaledArguments(const Federation& federation, const std::string& template_sql,
+                            const QueryArguments& arguments) {
+  const std::optional<QueryTemplate> query_template = ParseTemplate(template_sql);
+  if (query_template && ListValues(*query_template, arguments) != arguments &&
+      !CallComparison(federation, {{"template", template_sql}, {"arguments", arguments}}).get<bool>())
+    throw UserError(
+        "the scale of an argument changes the meaning of its template; pass the value without a type");
 }
 
 PlanChange ClassifyPlanChange(const json& plan, const json& changed_plan) {

@@ -2,9 +2,11 @@
 // can change an expression: `code = '007'` under an INTEGER, `n // 2` under a DECIMAL, or `ORDER BY 2`.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "catalog/federation.h"
+#include "log/query_template.h"
 #include "server/isolation/isolated_call.h"
 
 namespace tercet {
@@ -18,6 +20,17 @@ bool HasMeaningOfTemplate(const Federation& federation, const std::string& state
 // Likewise, but both must bind, and either may overflow where the other does not.
 bool HasSameMeaning(const Federation& federation, const std::string& statement,
                     const std::string& other_statement);
+
+// DuckDB rounds twice when it converts a DECIMAL of more than 2^53 units to a DOUBLE, so the last bit depends
+// on the scale. Returns `arguments`, rescaled where needed so that each such conversion in `template_sql` has
+// the scale that it has in `statement`; std::nullopt if none are found. Requires HasMeaningOfTemplate.
+std::optional<QueryArguments> MatchConversionScales(const Federation& federation,
+                                                    const std::string& statement,
+                                                    const std::string& template_sql,
+                                                    const QueryArguments& arguments);
+// Throws UserError if the rescaled `arguments` change more of `template_sql` than those last bits.
+void CheckRescaledArguments(const Federation& federation, const std::string& template_sql,
+                            const QueryArguments& arguments);
 
 enum class PlanChange {
   kNone,
