@@ -28,11 +28,12 @@ struct EquallyOrderedCalls {
 std::vector<std::vector<SortKey>> ListCommonTieBreakers(PlanAnalyzer& analyzer, const Relation& input,
                                                         const std::vector<ExpressionPtr>& groups,
                                                         const Json& calls,
+                                                        const std::set<const Json*>& unread_calls,
                                                         const ExpressionImporter& importer) {
   std::map<std::string, EquallyOrderedCalls> calls_by_order;
   for (size_t index = 0; index < calls.size(); ++index) {
     const Json& call = calls.at(index);
-    if (!FollowsRowOrder(call)) continue;
+    if (!FollowsRowOrder(call) || unread_calls.contains(&call)) continue;
     const std::vector<SortKey> order =
         HasValue(call, "order_bys") ? importer.ImportOrder(call.at("order_bys").at("orders")) : input.order;
     std::vector<ExpressionPtr> keys = groups;

@@ -8,10 +8,12 @@
 
 namespace tercet::importer {
 
-// For each of the aggregate `calls` over `input` and `groups`, the keys that complete its order.
+// For each of the aggregate `calls` over `input` and `groups`, the keys that complete its order. The values
+// of `unread_calls` are no keys, so they are not evaluated.
 std::vector<std::vector<SortKey>> ListCommonTieBreakers(PlanAnalyzer& analyzer, const Relation& input,
                                                         const std::vector<ExpressionPtr>& groups,
                                                         const Json& calls,
+                                                        const std::set<const Json*>& unread_calls,
                                                         const ExpressionImporter& importer);
 
 }  // namespace tercet::importer

@@ -11,6 +11,7 @@
 #include "compiler/import/function_allow_list.h"
 #include "compiler/import/grouping_sets.h"
 #include "compiler/import/ordering.h"
+#include "compiler/import/read_columns.h"
 #include "compiler/import/recursive_cte.h"
 #include "compiler/import/row_values.h"
 #include "compiler/import/set_operations.h"
@@ -126,6 +127,7 @@ void SelectFirstValue(PlanAnalyzer& analyzer, Window& window, const Relation& in
 
 PlanPtr OperatorImporter::ImportPlan(const Json& json, bool keeps_optional_orders) {
   keeps_optional_orders_ = keeps_optional_orders;
+  unread_calls_ = ListUnreadCalls(json, federation_);
   Relation result = ImportOperator(json);
   result.plan = RestoreOrder(result);
   // An answer holds a list, an INTERVAL and the like as text.
@@ -298,7 +300,7 @@ Relation OperatorImporter::ImportAggregate(const Json& json) {
   std::vector<std::vector<SortKey>> tie_breakers(json.at("expressions").size());
   if (keeps_optional_orders_)
     tie_breakers = ListCommonTieBreakers(builder_.GetAnalyzer(), input, ListCommonGroups(grouping),
-                                         json.at("expressions"), importer);
+                                         json.at("expressions"), unread_calls_, importer);
   std::vector<ImportedAggregate> aggregates;
   for (const Json& call : json.at("expressions")) {
     std::vector<SortKey> order = is_ordered ? input.order : std::vector<SortKey>();

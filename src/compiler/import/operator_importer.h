@@ -61,6 +61,7 @@ class OperatorImporter {
   PlanBuilder builder_;
   std::map<uint64_t, Relation> ctes_;       // by DuckDB's table index
   std::vector<CorrelationDomain> domains_;  // of the enclosing correlated subqueries, innermost last
+  std::set<const Json*> unread_calls_;
   size_t domain_count_ = 0;
   bool keeps_optional_orders_ = true;
 };

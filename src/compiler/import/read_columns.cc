@@ -1,12 +1,13 @@
 #include "compiler/import/read_columns.h"
 
 #include <algorithm>
+#include <variant>
 
 namespace tercet::importer {
 namespace {
 
-// The table columns from which a value is computed.
-using Sources = std::set<ColumnReference>;
+// The table columns and aggregate calls from which a value is computed.
+using Sources = std::set<std::variant<ColumnReference, const Json*>>;
 // Those of each output of an operator.
 using OutputSources = std::vector<Sources>;
 
@@ -26,6 +27,16 @@ void AppendOutputs(const Json& expressions, const OutputSources& input, OutputSo
   for (const Json& expression : expressions) CollectSources(expression, input, outputs.emplace_back());
 }
 
+// `json` without what differs between two occurrences of one expression.
+Json RemoveAnnotations(Json json) {
+  if (!json.is_structured()) return json;
+  if (json.is_object()) {
+    for (const char* key : {"alias", "query_location"}) json.erase(key);
+  }
+  for (Json& member : json) member = RemoveAnnotations(std::move(member));
+  return json;
+}
+
 // An output counts once it reaches the answer. A column that selects, groups or orders rows counts at once.
 class ReadColumnTracer {
  public:
@@ -33,8 +44,23 @@ class ReadColumnTracer {
 
   ScannedColumns TracePlan(const Json& plan) {
     MarkOutputs(TraceOperator(plan));
-    for (const ColumnReference& column : read_sources_) columns_[column.table].insert(column.column);
+    for (const auto& source : read_sources_) {
+      if (const auto* column = std::get_if<ColumnReference>(&source))
+        columns_[column->table].insert(column->column);
+    }
     return std::move(columns_);
+  }
+
+  std::set<const Json*> TraceUnreadCalls(const Json& plan) {
+    MarkOutputs(TraceOperator(plan));
+    std::set<Json> read_calls;
+    for (const Json* call : calls_) {
+      if (read_sources_.contains(call)) read_calls.insert(RemoveAnnotations(*call));
+    }
+    std::erase_if(calls_, [&](const Json* call) {
+      return read_sources_.contains(call) || read_calls.contains(RemoveAnnotations(*call));
+    });
+    return std::move(calls_);
   }
 
  private:
@@ -75,7 +101,8 @@ class ReadColumnTracer {
     auto output = outputs.begin();
     for (const Json& column : json.at("column_indexes")) {
       const auto index = column.at("index").get<uint64_t>();
-      if (index < table->second.columns.size()) output->insert({table->first, index});  // not the rowid
+      if (index < table->second.columns.size())
+        output->insert(ColumnReference{table->first, index});  // not the rowid
       ++output;
     }
     return outputs;
@@ -102,7 +129,10 @@ class ReadColumnTracer {
     } else if (type == "LOGICAL_AGGREGATE_AND_GROUP_BY") {
       AppendOutputs(json.at("groups"), input, outputs);
       MarkOutputs(outputs);
-      AppendOutputs(json.at("expressions"), input, outputs);
+      for (const Json& call : json.at("expressions")) {
+        calls_.insert(&call);
+        CollectSources(call, input, outputs.emplace_back(Sources{&call}));
+      }
       outputs.resize(outputs.size() + json.at("grouping_functions").size());
     } else if (type == "LOGICAL_EXPRESSION_GET") {
       MarkMembers(json, input);
@@ -156,6 +186,7 @@ class ReadColumnTracer {
   const Federation& federation_;
   std::map<uint64_t, OutputSources> ctes_;  // by DuckDB's table index
   Sources read_sources_;
+  std::set<const Json*> calls_;
   ScannedColumns columns_;
 };
 
@@ -163,6 +194,10 @@ class ReadColumnTracer {
 
 ScannedColumns ListReadColumns(const Json& plan, const Federation& federation) {
   return ReadColumnTracer(federation).TracePlan(plan);
+}
+
+std::set<const Json*> ListUnreadCalls(const Json& plan, const Federation& federation) {
+  return ReadColumnTracer(federation).TraceUnreadCalls(plan);
 }
 
 }  // namespace tercet::importer

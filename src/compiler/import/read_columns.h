@@ -11,4 +11,8 @@ namespace tercet::importer {
 // the columns of its disclosure rules, and exclude one that a subquery selects and nothing uses.
 ScannedColumns ListReadColumns(const Json& plan, const Federation& federation);
 
+// The aggregate calls in `plan` that cannot affect the answer. A call with a copy that can, as in a repeated
+// subquery, is not among them.
+std::set<const Json*> ListUnreadCalls(const Json& plan, const Federation& federation);
+
 }  // namespace tercet::importer

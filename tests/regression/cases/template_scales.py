@@ -52,10 +52,12 @@ def case_lower_scale(federation: Federation) -> None:
 
 
 def case_higher_scale(federation: Federation) -> None:
-    """Literals with more decimal digits than their parameters, also from their context."""
+    """Literals with more decimal digits than their parameters, also by a cast."""
     start_table(federation)
     check_statements(federation, "SELECT (x * {})::DOUBLE FROM t ORDER BY k", ["INTEGER"], ["1.00"], ["1"])
-    check_statements(federation, "SELECT avg(x::DECIMAL(14,2) * {}) FROM t", ["INTEGER"], ["'2'"], ["2.0"])
+    check_statements(
+        federation, "SELECT avg(x::DECIMAL(14,2) * {}) FROM t", ["INTEGER"], ["2::numeric"], ["2.0"]
+    )
 
 
 def case_constant_as_float(federation: Federation) -> None:
