@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <limits>
 
 #include "compiler/passes/fixed_point_sums.h"
@@ -197,6 +198,39 @@ ExpressionPtr Raise(const ExpressionPtr& base, double exponent) {
   return MakeRealFunction(Function::kPow, {base, MakeReal(exponent)});
 }
 
+// pow(weight, 3) for the weight 1 / `count`, with the C library's result for the small counts whose power it
+// does not round to the nearest DOUBLE.
+ExpressionPtr CubeWeight(const ExpressionPtr& weight, const ExpressionPtr& count) {
+  constexpr int kMaxListedCount = 4096;
+  std::vector<ExpressionPtr> branches;
+  for (int row_count = 1; row_count <= kMaxListedCount; ++row_count) {
+    const mpq_class base(1.0 / row_count);
+    const mpq_class exact = base * base * base;
+    const double power = std::pow(1.0 / row_count, 3);
+    const double neighbour = std::nextafter(power, exact > power ? 2 : 0);
+    if (abs(exact - neighbour) > abs(exact - power)) continue;
+    branches.push_back(MakePredicate(Function::kEqual, {count, MakeInteger(row_count)}));
+    branches.push_back(MakeReal(power));
+  }
+  branches.push_back(Raise(weight, 3));
+  return branches.size() == 1 ? branches.front() : MakeCase(std::move(branches));
+}
+
+// Whether `call` adds so many equal fractions that its sums depend on the order of the additions. Their
+// variance is then a rounding error, and so is each quotient by it.
+ExpressionPtr TestRepeatedValue(const AggregateCall& call, const ExpressionPtr& count,
+                                CallRewriter& rewriter) {
+  constexpr int kMaxExactCount = 5;
+  const ExpressionPtr exact = FindExactOperand(call.arguments.front());
+  const ExpressionPtr& value = exact ? exact : call.arguments.front();
+  const auto add_extreme = [&](Function function) {
+    return rewriter.AddCall({function, {value}, false, call.filter}, value->type);
+  };
+  return MakeConjunction(
+      {MakePredicate(Function::kGreater, {count, MakeInteger(kMaxExactCount)}),
+       MakePredicate(Function::kEqual, {add_extreme(Function::kMin), add_extreme(Function::kMax)})});
+}
+
 // Skewness or excess kurtosis of a sample. DuckDB subtracts sums of powers in floating point, which magnifies
 // each rounding error by up to (mean / deviation)^4. The operations therefore have DuckDB's order.
 ExpressionPtr DecomposeShape(const AggregateCall& call, CallRewriter& rewriter) {
@@ -212,7 +246,11 @@ ExpressionPtr DecomposeShape(const AggregateCall& call, CallRewriter& rewriter) 
   const ExpressionPtr cube_sum = add_sum(MultiplyAll({square, value}));
   const ExpressionPtr weight = Divide(MakeReal(1), count);
   const ExpressionPtr variance = MultiplyAll({weight, Subtract(square_sum, MultiplyAll({sum, sum, weight}))});
-  const ExpressionPtr is_constant = MakePredicate(Function::kLessEqual, {variance, MakeReal(0)});
+  const ExpressionPtr exact = FindExactOperand(value);
+  const bool is_integer = exact && exact->type.scale == 0;
+  ExpressionPtr is_constant = MakePredicate(Function::kLessEqual, {variance, MakeReal(0)});
+  if (!is_integer && !rewriter.IsWindow())
+    is_constant = MakePredicate(Function::kOr, {is_constant, TestRepeatedValue(call, count, rewriter)});
   const ExpressionPtr null = MakeConstant({}, kDoubleType);
   if (call.function == Function::kSkewness) {
     const ExpressionPtr moment = Add(Subtract(cube_sum, MultiplyAll({MakeReal(3), square_sum, sum, weight})),
@@ -227,7 +265,8 @@ ExpressionPtr DecomposeShape(const AggregateCall& call, CallRewriter& rewriter) 
   ExpressionPtr moment =
       Subtract(add_sum(MultiplyAll({square, square})), MultiplyAll({MakeReal(4), cube_sum, sum, weight}));
   moment = Add(moment, MultiplyAll({MakeReal(6), square_sum, sum, sum, weight, weight}));
-  moment = Subtract(moment, MultiplyAll({MakeReal(3), Raise(sum, 4), Raise(weight, 3)}));
+  moment = Subtract(moment, MultiplyAll({MakeReal(3), Raise(sum, 4),
+                                         is_integer ? CubeWeight(weight, count) : Raise(weight, 3)}));
   const ExpressionPtr excess =
       Subtract(Divide(MultiplyAll({weight, moment, shift_count(1)}), MultiplyAll({variance, variance})),
                MultiplyAll({MakeReal(3), shift_count(-1)}));

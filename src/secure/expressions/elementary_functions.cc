@@ -8,6 +8,7 @@
 #include "secure/expressions/double_arithmetic.h"
 #include "secure/expressions/exact_arithmetic.h"
 #include "secure/expressions/fixed_arithmetic.h"
+#include "secure/expressions/small_powers.h"
 
 namespace tercet {
 namespace {
@@ -337,6 +338,8 @@ DoubleTerm ComputeExponential(const RowOperations& rows, const DoubleTerm& value
 
 DoubleTerm ComputePower(const RowOperations& rows, const DoubleTerm& base, const DoubleTerm& exponent) {
   if (exponent.constant == 2 && exponent.not_null.IsTrue()) return MultiplyDoubleTerms(rows, base, base);
+  if ((exponent.constant == 3 || exponent.constant == 4) && exponent.not_null.IsTrue())
+    return ComputeSmallPower(rows, base, exponent.constant == 3 ? 3 : 4);
   const DoubleTerm magnitude =
       ComputePowerOfTwo(rows, ComputeExtendedLogarithm(rows, base), exponent.split, {}, {});
   return CombineDoubleTerms(rows, "special powers", {magnitude, base, exponent}, ApplySpecialPowers, {});
