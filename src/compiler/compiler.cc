@@ -55,8 +55,10 @@ class BatchCompiler {
       bound_queries_.emplace_back();
       searches_.push_back(std::make_unique<PlanSearch>(catalog_, database_, options_));
     }
-    ForEachAcceptedQuery(
-        [&](size_t index) { searches_[index]->RunFirstTrial(ImportAndCheck(texts[index].sql, index)); });
+    ForEachAcceptedQuery([&](size_t index) {
+      Query imported = ImportAndCheck(texts[index].sql, index);
+      searches_[index]->RunFirstTrial(std::move(imported), bound_queries_[index].read_columns);
+    });
     SearchPlans();
     if (options_.defers_plan_refusals) return {.queries = std::move(queries_)};
     if (texts.size() != 1 || queries_.front().refusal) return LowerBatch();

@@ -15,6 +15,7 @@ LoweredQuery BatchLowering::LowerQuery(PlanAnalyzer& analyzer, const KeyedQuery&
   if (earlier != nullptr) context.RepeatChoices(earlier->choices);
   context.SetResult(query.result.rows, query.result.sort.limit || query.result.sort.offset > 0);
   LocalTables local_tables(context, registry_, query.indexes, options_.partition_rows);
+  local_tables.CheckDomains(query.read_columns);
   SecretOutput output = QueryLowering(context, local_tables, options_.forces_compaction)
                             .LowerResult(query.result, query.column_names);
   return {std::move(output),      local_tables.GetLayouts(), context.GetChoices(),

@@ -9,6 +9,7 @@
 #include "compiler/compiler.h"
 #include "compiler/lowering/key_planner.h"
 #include "compiler/lowering/result_plan.h"
+#include "plan/plan_rewriting.h"
 #include "secure/inputs/input_registry.h"
 #include "secure/operators/output.h"
 
@@ -19,6 +20,7 @@ struct KeyedQuery {
   ResultPlan result;
   std::vector<std::string> column_names;
   std::vector<PlannedIndex> indexes;
+  ScannedColumns read_columns;  // by the statement, before any pass
 };
 
 struct LoweredQuery {

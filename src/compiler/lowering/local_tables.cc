@@ -18,6 +18,7 @@
 #include "compiler/lowering/sorted_layout.h"
 #include "plan/analysis/assumed_bounds.h"
 #include "plan/canonical_plan.h"
+#include "plan/domain_check.h"
 #include "plan/plan_formatter.h"
 #include "secure/composite_grouping.h"
 #include "secure/equality_key.h"
@@ -62,6 +63,20 @@ SecretTable LocalTables::ShareRelation(const PlanPtr& plan) {
   DescribeRelation(plan, table);
   owner_groupings_.AddTable(plan, table);
   return table;
+}
+
+void LocalTables::CheckDomains(const ScannedColumns& columns) {
+  const Catalog& catalog = analyzer_.GetCatalog();
+  for (const auto& [name, indexes] : columns) {
+    const TableDefinition& table = catalog.federation.tables.at(name);
+    for (const size_t index : indexes) {
+      if (table.is_public || !table.columns.at(index).domain_source) continue;
+      const PlanPtr check = MakeDomainCheck(table, index);
+      const size_t keys = registry_.AddRelation(check, 1);
+      for (const std::string& owner : table.owners)
+        RecordOwnerErrors(context_, registry_, {registry_.AddLayout({owner, keys, Shape{}})});
+    }
+  }
 }
 
 std::vector<size_t> LocalTables::AddLayouts(

@@ -12,6 +12,7 @@
 
 #include "compiler/lowering/key_planner.h"
 #include "compiler/lowering/key_prefix.h"
+#include "plan/plan_rewriting.h"
 #include "secure/inputs/input_registry.h"
 #include "secure/inputs/owner_groupings.h"
 #include "secure/key_index.h"
@@ -26,6 +27,9 @@ class LocalTables {
 
   // Throws UserError if the rows of `plan` exceed limits.max_shared_rows.
   SecretTable ShareRelation(const PlanPtr& plan);
+
+  // Fails the query if a snapshot has a value in one of `columns` that its public domain no longer lists.
+  void CheckDomains(const ScannedColumns& columns);
 
   const std::vector<PlannedIndex>& GetPlannedIndexes() const { return planned_indexes_; }
   OwnerGroupings& GetOwnerGroupings() { return owner_groupings_; }

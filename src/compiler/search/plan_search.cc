@@ -75,11 +75,13 @@ bool HasMoment(const PlanPtr& node) {
 
 }  // namespace
 
-void PlanSearch::RunFirstTrial(Query imported) {
+void PlanSearch::RunFirstTrial(Query imported, ScannedColumns read_columns) {
+  read_columns_ = std::move(read_columns);
   imported_ = std::move(imported);
   Alternatives alternatives;
   if (HasTooManyRoundedMoments(imported_.root, analyzer_)) alternatives[kOmitMomentRounding] = 1;
-  best_ = RunTrial(analyzer_, imported_, options_, std::move(alternatives), nullptr, pass_cache_);
+  best_ =
+      RunTrial(analyzer_, imported_, read_columns_, options_, std::move(alternatives), nullptr, pass_cache_);
 }
 
 void PlanSearch::ImprovePlan(const KeyListUses& key_list_uses) {
@@ -116,7 +118,7 @@ void PlanSearch::ExplainProtectedSums() {
   CompileOptions options = options_;
   options.disabled_passes.insert("protect_summands");
   PassCache pass_cache;
-  if (RunTrial(analyzer_, imported_, options, {}, nullptr, pass_cache).refusal) return;
+  if (RunTrial(analyzer_, imported_, read_columns_, options, {}, nullptr, pass_cache).refusal) return;
   best_.refusal =
       "a DOUBLE sum or average that is rounded, cast, compared, ordered, added or subtracted needs each term "
       "separately; do that in the client, or sum DECIMAL values and divide last. As written, " +
@@ -128,8 +130,8 @@ void PlanSearch::RestartSearch(Query query, Alternatives alternatives) {
   pass_cache_.clear();
   tried_changes_.clear();
   failure_counts_.clear();
-  Trial refused = std::exchange(
-      best_, RunTrial(analyzer_, imported_, options_, std::move(alternatives), nullptr, pass_cache_));
+  Trial refused = std::exchange(best_, RunTrial(analyzer_, imported_, read_columns_, options_,
+                                                std::move(alternatives), nullptr, pass_cache_));
   ImprovePlan({});
   if (!best_.refusal) return;
   best_ = std::move(refused);
@@ -156,7 +158,8 @@ uint64_t PlanSearch::ComputeWorkBudget() const {
 uint64_t PlanSearch::TryChange(const Change& change, const KeyListUses& key_list_uses) {
   Alternatives alternatives = best_.decisions.GetAlternatives();
   alternatives[change.first] = change.second;
-  Trial trial = RunTrial(analyzer_, imported_, options_, std::move(alternatives), &best_, pass_cache_);
+  Trial trial =
+      RunTrial(analyzer_, imported_, read_columns_, options_, std::move(alternatives), &best_, pass_cache_);
   const uint64_t work = trial.work;
   const uint64_t best_score = ComputeScore(best_, key_list_uses);
   const uint64_t score = ComputeScore(trial, key_list_uses);

@@ -26,7 +26,7 @@ class PlanSearch {
   PlanAnalyzer& GetAnalyzer() { return analyzer_; }
 
   // Must precede the functions below.
-  void RunFirstTrial(Query imported);
+  void RunFirstTrial(Query imported, ScannedColumns read_columns);
   // Runs trials until their Trial::work reaches a budget that depends on this query alone, or no alternative
   // is left.
   void ImprovePlan(const KeyListUses& key_list_uses);
@@ -57,6 +57,7 @@ class PlanSearch {
   PlanAnalyzer analyzer_;
   const CompileOptions& options_;
   Query imported_;
+  ScannedColumns read_columns_;
   PassCache pass_cache_;
   Trial best_;
   std::set<Change> tried_changes_;

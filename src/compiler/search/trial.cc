@@ -68,8 +68,9 @@ KeyedQuery PlanQuery(PlanAnalyzer& analyzer, const Query& imported, const Compil
 
 }  // namespace
 
-Trial RunTrial(PlanAnalyzer& analyzer, const Query& imported, const CompileOptions& options,
-               Alternatives alternatives, const Trial* earlier, PassCache& pass_cache) {
+Trial RunTrial(PlanAnalyzer& analyzer, const Query& imported, const ScannedColumns& read_columns,
+               const CompileOptions& options, Alternatives alternatives, const Trial* earlier,
+               PassCache& pass_cache) {
   Trial trial{.decisions = Decisions(std::move(alternatives), options.decision_seed),
               .lowering = std::make_unique<BatchLowering>(analyzer.GetCatalog(), options)};
   ProgramBuilder& builder = trial.lowering->GetBuilder();
@@ -77,6 +78,7 @@ Trial RunTrial(PlanAnalyzer& analyzer, const Query& imported, const CompileOptio
   if (earlier != nullptr) builder.ImportCircuits(earlier->lowering->GetBuilder());
   trial.refusal = CatchRefusal([&] {
     trial.query = PlanQuery(analyzer, imported, options, trial.decisions, earlier, pass_cache);
+    trial.query.read_columns = read_columns;
     trial.lowered = trial.lowering->LowerQuery(analyzer, trial.query, trial.decisions);
     trial.program = builder.Finish({trial.lowered.output.value});
     trial.cost = trial.lowering->ComputeCost(trial.program, trial.lowered.layouts);

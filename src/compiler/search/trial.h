@@ -25,8 +25,9 @@ struct Trial {
 };
 
 // `earlier` is another trial of `imported` whose circuits are reused, or null.
-Trial RunTrial(PlanAnalyzer& analyzer, const Query& imported, const CompileOptions& options,
-               Alternatives alternatives, const Trial* earlier, PassCache& pass_cache);
+Trial RunTrial(PlanAnalyzer& analyzer, const Query& imported, const ScannedColumns& read_columns,
+               const CompileOptions& options, Alternatives alternatives, const Trial* earlier,
+               PassCache& pass_cache);
 
 // Runs `step`, and returns the message of its user error or broken invariant. Compilation reads public
 // metadata only, so the message may be shown to anyone.

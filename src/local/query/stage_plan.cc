@@ -10,6 +10,7 @@
 #include "local/query/scan_merging.h"
 #include "local/query/scan_slices.h"
 #include "local/snapshot/row_validation.h"
+#include "plan/domain_check.h"
 #include "plan/plan_rewriting.h"
 #include "plan/reproducible_calls.h"
 
@@ -252,6 +253,10 @@ StagePlan PlanStages(const BatchPlan& batch, OwnerData data, LayoutColumns layou
     }
   }
   plan.changed_domains = FindChangedDomains(plan.data, relations);
+  for (auto& [relation, root] : relations) {
+    const auto is_read = [&](const ChangedDomain& domain) { return domain.relations.contains(relation); };
+    if (std::ranges::none_of(plan.changed_domains, is_read)) root = SkipDomainCheck(root);
+  }
   for (const auto& [priority, required_relations] : relations_by_priority) {
     std::map<size_t, PlanPtr> new_relations;
     for (const size_t relation : required_relations) new_relations.insert(relations.extract(relation));
