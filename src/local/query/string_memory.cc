@@ -4,6 +4,7 @@
 #include <limits>
 #include <regex>
 
+#include "local/query/regex_rescans.h"
 #include "plan/analysis/overflow.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
@@ -31,6 +32,7 @@ constexpr size_t kMaxInspectedFormatLength = 1024;
 // a vector, so that a call returns within minutes.
 constexpr double kMaxSearchedBytePairs = 0x1p40;
 constexpr double kMaxEditDistanceBytePairs = 0x1p36;
+constexpr double kMaxRescannedBytePairs = 0x1p36;  // of a text and itself, see regex_rescans.h
 // The bytes per cell of the matrix of damerau_levenshtein.
 constexpr double kMatrixCellBytes = 8;
 
@@ -60,6 +62,8 @@ bool CanCompareTooManyBytes(const ExpressionPtr& call, const std::vector<double>
   if (lengths.size() < 2) return false;
   const double pair_count = lengths[0] * lengths[1];
   return pair_count * kVectorRows > GetMaxBytePairs(call) ||
+         (lengths[0] * lengths[0] * kVectorRows > kMaxRescannedBytePairs &&
+          TestRegexRescans(call) != nullptr) ||
          (IsCallOf(call, {Function::kDamerauLevenshtein}) &&
           pair_count * kMatrixCellBytes > kMaxUnmeasuredLength * kVectorRows);
 }
@@ -231,19 +235,31 @@ PlanPtr MakeMeasurementPlan(const PlanPtr& rows, const ExpressionPtr& bytes, dou
       {{id + 2, kDoubleType}});
 }
 
+// Infinite bytes if the sum of `pair_count` over a vector of `rows` can exceed `limit`, and otherwise 0.
+PlanPtr LimitBytePairs(const PlanPtr& rows, const ExpressionPtr& pair_count, double limit) {
+  const PlanPtr total = MakeMeasurementPlan(rows, pair_count, kVectorRows);
+  const ExpressionPtr exceeds_limit =
+      MakePredicate(Function::kGreater, {MakeColumn(total->columns[0]), MakeReal(limit)});
+  return MakeNode(Project{{MakeCase({exceeds_limit, MakeReal(kUnboundedLength), MakeReal(0)})}}, {total},
+                  {{GetUnusedColumnId(total), kDoubleType}});
+}
+
 // Infinite bytes if `call` compares too many pairs of bytes, and otherwise those of its matrix.
 std::vector<PlanPtr> MeasureBytePairs(const PlanPtr& rows, const ExpressionPtr& call,
                                       const ExpressionPtr& is_evaluated) {
-  const ExpressionPtr pair_count = MakeCase(
-      {is_evaluated,
-       Apply(Function::kMultiply, MeasureOperand(call->arguments[0]), MeasureOperand(call->arguments[1])),
-       MakeReal(0)});
-  const PlanPtr total = MakeMeasurementPlan(rows, pair_count, kVectorRows);
-  const ExpressionPtr exceeds_limit =
-      MakePredicate(Function::kGreater, {MakeColumn(total->columns[0]), MakeReal(GetMaxBytePairs(call))});
-  std::vector<PlanPtr> plans;
-  plans.push_back(MakeNode(Project{{MakeCase({exceeds_limit, MakeReal(kUnboundedLength), MakeReal(0)})}},
-                           {total}, {{GetUnusedColumnId(total), kDoubleType}}));
+  const auto count_pairs = [&](const ExpressionPtr& condition, size_t index) {
+    return MakeCase({condition,
+                     Apply(Function::kMultiply, MeasureOperand(call->arguments[0]),
+                           MeasureOperand(call->arguments[index])),
+                     MakeReal(0)});
+  };
+  const ExpressionPtr pair_count = count_pairs(is_evaluated, 1);
+  std::vector<PlanPtr> plans = {LimitBytePairs(rows, pair_count, GetMaxBytePairs(call))};
+  if (const ExpressionPtr rescans = TestRegexRescans(call)) {
+    plans.push_back(
+        LimitBytePairs(rows, MakeCase({is_evaluated, count_pairs(SuppressErrors(rescans), 0), MakeReal(0)}),
+                       kMaxRescannedBytePairs));
+  }
   if (call->function == Function::kDamerauLevenshtein) {
     plans.push_back(
         MakeMeasurementPlan(rows, Apply(Function::kMultiply, pair_count, MakeReal(kMatrixCellBytes)), 1));
