@@ -10,4 +10,5 @@
 - **Limit.** Other sums keep the correctly rounded power, which is bug 66. A window does not detect equal fractions.
 - **Tests.** `kurtosis_of_years.five_years`, `small_powers.*`.
 - **Cost.** Such a plan now depends on the processor, as constants and domain lookups of these functions already did. Without fused multiply-add, glibc 2.36 gives 3,279 other fourth powers.
-  A batch with such a query therefore fails, with "the plan differs", if only some nodes have that instruction. The table takes about 5,000 AND gates per power, by construction, and the exact product replaces a logarithm and an exponential.
+  A batch with such a query therefore fails, with "the plan differs", if only some nodes have that instruction.
+  On `examples/nightly`, hybrid, the `kurtosis` of years per counterparty fell from 283 to 239 GB, because a product replaces a logarithm and an exponential. The `skewness` of amounts by sector rose from 22.9 to 25.2 GB.

@@ -7,4 +7,5 @@
   An owner skips that scan if its snapshot was checked against the batch's domain.
 - **Rejected.** Adding the relation only for columns that the passes remove: the lowering folds columns too.
 - **Tests.** `folded_domain_column.*`, `folded_domain_scans.folded_scan`.
-- **Cost.** One error word per owner and such column. COSTS
+- **Cost.** One error word per owner and such column. That adds a stage of a few bytes per column. 282 of the 558 lines of `plan_costs.csv` changed, by 313 bytes at the median.
+  The added operations count against the search's budget, so a few reports got another plan, of between 1.9% fewer and 1.8% more bytes.

@@ -12,6 +12,9 @@
   glibc 2.36 bit for bit, also on the misrounded ones of millions of operands. It needs a copy of other projects' tables and formulas, which this project does not
   take, so it was removed. It also holds only for processors with fused multiply-add. The table has its cost for the total `t` and the count `n` per
   counterparty of `examples/nightly`, hybrid, at full scale.
+- **Tables from calls of the C library:** The fix of bug 496 makes `pow(x, 3)` and `pow(x, 4)` exact for integers below 2^21 in that way. It was not extended. It cannot cover `DECIMAL` or `DOUBLE` operands,
+  and it makes a plan depend on the processor, so that a batch fails among unequal machines. DuckDB itself has no single answer: of 1,048,575 operands, glibc 2.36 gives another result without
+  fused multiply-add for 1 of `ln`, 10 of `tan`, 677 of `sin`, 681 of `cos`, 742 of `exp` and 851 of `pow(x, 0.3)`.
 - **Relatives:** glibc misrounds about 110 sines, 120 cosines and 230 tangents of the first 100,000 integers, so `tan(sum(x)) = tan(107)` is false for the sum 107.
 - **Tests:** `known_bugs.floor_of_exponential`, `double_results.integer_roundings_of_inverse_functions`. Expected to fail:
   `double_results.last_bit_of_logarithm`, `double_results.last_bit_of_tangent`.

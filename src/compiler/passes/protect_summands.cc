@@ -16,10 +16,26 @@ PlanPtr ReplaceOperator(const PlanPtr& node, Operator op) {
                                                         : RebuildNode(node, std::move(op), node->inputs);
 }
 
+// A rounding error changes a comparison with 0 only if terms of both signs meet.
+ColumnSet FindProtectedColumns(const PlanPtr& plan, PlanAnalyzer& analyzer) {
+  ColumnSet columns = FindDecidingColumns(plan, analyzer, /*counts_zero_tests=*/true);
+  ColumnSet without_zero_tests = FindDecidingColumns(plan, analyzer, /*counts_zero_tests=*/false);
+  for (const PlanPtr& node : ListNodes(plan)) {
+    for (const auto& [call, column] : ListCalls(node)) {
+      if (columns.contains(column.id) && !without_zero_tests.contains(column.id) &&
+          column.type == kDoubleType && !call.arguments.empty() &&
+          call.arguments.front()->type == kDoubleType &&
+          analyzer.GetBounds(node->inputs.front(), call.arguments.front()).real.may_be_negative)
+        return columns;
+    }
+  }
+  return without_zero_tests;
+}
+
 }  // namespace
 
-PlanPtr ProtectSummands(const PlanPtr& plan, PassContext& /*context*/) {
-  const ColumnSet sensitive_columns = FindRoundingSensitiveColumns(plan);
+PlanPtr ProtectSummands(const PlanPtr& plan, PassContext& context) {
+  const ColumnSet sensitive_columns = FindProtectedColumns(plan, context.analyzer);
   return TransformBottomUp(plan, [&](const PlanPtr& node) {
     Operator op = node->op;
     size_t index = 0;

@@ -121,7 +121,8 @@ void PlanSearch::ExplainProtectedSums() {
   if (RunTrial(analyzer_, imported_, read_columns_, options, {}, nullptr, pass_cache).refusal) return;
   best_.refusal =
       "a DOUBLE sum or average that is rounded, cast, compared, ordered, added or subtracted needs each term "
-      "separately; do that in the client, or sum DECIMAL values and divide last. As written, " +
+      "separately; do that in the client, or sum DECIMAL values and divide last. For a comparison with 0, as "
+      "in NULLIF, `ranges` without negative values suffice. As written, " +
       best_.refusal.value();
 }
 
