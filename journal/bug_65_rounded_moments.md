@@ -8,7 +8,8 @@
 - **Fix:** Where the last bit matters, `moment_rounding.cc` repeats Welford's updates for a small group, and adds the effect of the casts for a larger one.
   An input of up to 16,384 rows is numbered, which covers groups of eight. Otherwise three rows follow from a group's extremes and sum; for a DOUBLE,
   from those of its binary64 word.
-- **Open:** Regressions of four or more rows of a larger input. Also any group of an input above 4,194,304 rows if the arguments read several tables or secret
+  For a larger local input with few groups, `separate_small_groups.cc` numbers only each owner's first eight rows per group.
+- **Open:** Regressions of four or more rows, if the input is a large secret join, or if its owners times its possible groups exceed 2,048. Also any group of an input above 4,194,304 rows if the arguments read several tables or secret
   aggregates. A many-to-many join counts as such an input, because expanding it could exceed `max_join_expansion`.
   Also a query whose plan would be refused with the emulation (bug 317).
 
@@ -29,7 +30,9 @@ Wrong results of seven tie-sensitive outputs on 300 collinear groups of one to f
 | Rounded `corr` of a DOUBLE by sector | 54 GB | Unaffected | 4,205 GB, refused |
 | `HAVING stddev_samp(interest_rate) > 2` per counterparty | 167 GB | Unaffected | 24,286 GB, refused |
 
+  The first eight rows per group without a limit, written as SQL: a rounded `stddev_pop` per counterparty plans 318 GB instead of 33.3 GB. Not adopted.
 - **Tests:** `known_bugs.rounded_standard_deviation`, `known_bugs.compared_correlation`, and the cases of `double_results` on deviations and moments.
-  Expected to fail: `double_results.moments_of_four_rows_in_large_table`.
+  `small_groups_of_large_tables.*`, of which `many_possible_groups` is expected to fail.
 - **Cost:** No report of `plan_costs.csv` changed by over 2% for it. On the same data, `HAVING stddev_samp(interest_rate) > 2` per counterparty went from 29.7 GB to
   167 GB, and the same of a DOUBLE from 59.6 to 200 GB. A rounded `corr` of a DOUBLE by sector went from 48.0 GB and 799 rounds to 53.5 GB and 1,614.
+  The first eight rows raise a rounded `stddev_pop` by currency from 770 kB and 903 rounds to 5.3 MB and 1,453. On 8 million rows its owner's worker used 5.2 s of CPU instead of 3.3 s, in one run on a busy machine.

@@ -8,9 +8,6 @@
 namespace tercet {
 namespace {
 
-// Numbering shares and sorts every input row, and each further row of a group takes a division in sequence.
-constexpr uint64_t kMaxNumberedRowCount = 1 << 14;
-constexpr uint64_t kMaxNumberedGroupSize = 8;
 // Two operands of this width fit one HUGEINT.
 constexpr size_t kMaxPackedWidth = 63;
 // Half of a DOUBLE's bits times a greater power of ten is inexact.
@@ -40,9 +37,7 @@ ExpressionPtr ComputeCastError(const ExpressionPtr& operand) {
 
 }  // namespace
 
-bool HasTooManyRoundedMoments(const PlanPtr& plan, PlanAnalyzer& analyzer) {
-  // Those of 30 standard deviations of numbered rows can take 3 GiB.
-  constexpr size_t kMaxCoMomentCount = 24;
+bool HasTooManyRoundedMoments(const PlanPtr& plan, PlanAnalyzer& analyzer, size_t max_co_moment_count) {
   const ColumnSet sensitive_columns = FindRoundingSensitiveColumns(plan);
   size_t co_moment_count = 0;
   for (const PlanPtr& node : ListNodes(plan)) {
@@ -55,7 +50,7 @@ bool HasTooManyRoundedMoments(const PlanPtr& plan, PlanAnalyzer& analyzer) {
                                : call.arguments.size();
     }
   }
-  return co_moment_count > kMaxCoMomentCount;
+  return co_moment_count > max_co_moment_count;
 }
 
 MomentRounding::MomentRounding(std::vector<ExpressionPtr> operands, ExpressionPtr filter, ExpressionPtr count,

@@ -9,6 +9,12 @@
 
 namespace tercet {
 
+// Numbering shares and sorts every input row, and each further row of a group takes a division in sequence.
+inline constexpr uint64_t kMaxNumberedRowCount = 1 << 14;
+inline constexpr uint64_t kMaxNumberedGroupSize = 8;
+// Those of 30 standard deviations of numbered rows can take 3 GiB.
+inline constexpr size_t kMaxCoMomentCount = 24;
+
 class MomentRounding {
  public:
   // `operands` are one or two DOUBLEs, or else integers or DECIMALs. `count` is the number of rows that
@@ -49,6 +55,7 @@ class MomentRounding {
 };
 
 // True if the circuits of MomentRounding for the imported `plan` would exceed the compiler's memory limit.
-bool HasTooManyRoundedMoments(const PlanPtr& plan, PlanAnalyzer& analyzer);
+bool HasTooManyRoundedMoments(const PlanPtr& plan, PlanAnalyzer& analyzer,
+                              size_t max_co_moment_count = kMaxCoMomentCount);
 
 }  // namespace tercet

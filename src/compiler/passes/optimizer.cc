@@ -52,6 +52,7 @@
 #include "compiler/passes/reorder_joins.h"
 #include "compiler/passes/select_extremes.h"
 #include "compiler/passes/separate_quantiles.h"
+#include "compiler/passes/separate_small_groups.h"
 #include "compiler/passes/simplify.h"
 #include "compiler/passes/simplify_calls.h"
 #include "compiler/passes/simplify_joins.h"
@@ -152,6 +153,7 @@ constexpr std::array kPasses = {
     Pass{"normalize_date_bands", NormalizeDateBands},
     kPushFilters,
     kInline,
+    Pass{"separate_small_groups", SeparateSmallGroups, PassKind::kRequired},
     Pass{"decompose_calls", DecomposeCalls, PassKind::kRequired},
     Pass{"enumerate_attributes", EnumerateAttributes},
     Pass{"push_failing_expressions", PushFailingExpressions, PassKind::kRequired},
