@@ -76,4 +76,9 @@ std::vector<PlanColumn> ListTieBreakers(PlanAnalyzer& analyzer, const PlanPtr& i
   return columns;
 }
 
+ExpressionPtr MakeTieBreaker(const ExpressionPtr& value) {
+  if (value->type.kind != TypeKind::kOther) return value;
+  return MakeFunction(Function::kHash, {MakeCast(value, kVarcharType)}, ParseType("UBIGINT"));
+}
+
 }  // namespace tercet

@@ -26,4 +26,7 @@ std::vector<SortKey> BreakTies(PlanAnalyzer& analyzer, const PlanPtr& plan, std:
 // come last, so that the order tells the owner only where all other columns agree.
 std::vector<PlanColumn> ListTieBreakers(PlanAnalyzer& analyzer, const PlanPtr& input);
 
+// `value`, or the hash of its text if it cannot be shared.
+ExpressionPtr MakeTieBreaker(const ExpressionPtr& value);
+
 }  // namespace tercet

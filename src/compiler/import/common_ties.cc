@@ -7,6 +7,7 @@
 #include "plan/canonical_plan.h"
 #include "plan/expression_traits.h"
 #include "plan/ordered_call.h"
+#include "plan/tie_dependence.h"
 
 namespace tercet::importer {
 namespace {
@@ -43,7 +44,7 @@ std::vector<std::vector<SortKey>> ListCommonTieBreakers(PlanAnalyzer& analyzer, 
       continue;
     EquallyOrderedCalls& peers = calls_by_order[GetFingerprint(AttachOrder({Function::kFirst}, order))];
     peers.indexes.push_back(index);
-    if (value->type.kind != TypeKind::kOther) FindOrAppend(peers.values, value);
+    FindOrAppend(peers.values, MakeTieBreaker(value));
   }
   std::vector<std::vector<SortKey>> tie_breakers(calls.size());
   for (const auto& [order, peers] : calls_by_order) {

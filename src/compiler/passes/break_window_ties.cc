@@ -78,8 +78,7 @@ std::vector<ExpressionPtr> HashUnshareableColumns(const PlanPtr& plan, PassConte
   std::vector<ExpressionPtr> hashes;
   for (const PlanColumn& column : plan->inputs.front()->columns) {
     if (column.type.kind == TypeKind::kOther && context.IsSecret(plan))
-      hashes.push_back(
-          MakeFunction(Function::kHash, {MakeCast(MakeColumn(column), kVarcharType)}, ParseType("UBIGINT")));
+      hashes.push_back(MakeTieBreaker(MakeColumn(column)));
   }
   return hashes;
 }
