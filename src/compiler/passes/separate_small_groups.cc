@@ -63,7 +63,7 @@ PlanPtr JoinSmallGroups(const PlanPtr& totals, const PlanPtr& plan, const PlanPt
                                       {MakeColumn(plan->columns[index]), builder.AddGroup(columns[index])}));
   }
   for (const size_t call_index : call_indexes) {
-    AggregateCall call = aggregate.calls[call_index];
+    AggregateCall call{aggregate.calls[call_index].function, aggregate.calls[call_index].arguments};
     for (size_t index = 0; index < call.arguments.size(); ++index)
       call.arguments[index] = MakeCast(columns[aggregate.groups.size() + index], call.arguments[index]->type);
     ExpressionPtr& result = results.at(GetCallColumn(plan, call_index).id);

@@ -2,7 +2,7 @@
 
 from double_results import LARGE_TABLE_OPTIONS, check_groups, draw_collinear_groups, list_valid_results
 from split_table import check_answer, load_split_table
-from support import Federation, check_condition, check_success
+from support import ALLOW_ROWS, Federation, check_condition, check_success
 
 
 def case_filtered_calls(federation: Federation) -> None:
@@ -27,11 +27,16 @@ def case_groups_of_all_sizes(federation: Federation) -> None:
 
 
 def case_many_possible_groups(federation: Federation) -> None:
-    """Nothing bounds the number of groups but the table's rows."""
-    groups = draw_collinear_groups([4] * 100)
-    rows = ", ".join(f"({key}, {x}, {y})" for key, group in enumerate(groups) for x, y in group)
-    columns = "k INTEGER, x DECIMAL(12,2), y INTEGER"
-    load_split_table(federation, columns, f"VALUES {rows}", "--min-row-bound", "9000")
+    """The first eight rows of each owner and possible group exceed 16,384."""
+    groups = draw_collinear_groups([4] * 300)
+    rows = [f"({key}, {x}, {y})" for key, group in enumerate(groups) for x, y in group]
+    federation.start_nodes(
+        "CREATE TABLE t (k INTEGER, x DECIMAL(12,2), y INTEGER);",
+        '[tables.t]\nowners = ["b", "c"]\nranges.k = [0, 1100]\n' + ALLOW_ROWS,
+    )
+    for index, owner in enumerate("bc"):
+        select = f"FROM (VALUES {', '.join(rows[index::2])}) AS v (k, x, y)"
+        federation.load_table(owner, "t", select, *LARGE_TABLE_OPTIONS)
     output = "regr_r2(x, y) = 1"
     result = federation.run_approved_sql(f"SELECT k, {output} FROM t GROUP BY k", ["b", "c"])
     valid_results = list_valid_results(("DECIMAL(12,2)", "INTEGER"), groups, output)
