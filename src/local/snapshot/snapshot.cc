@@ -39,7 +39,9 @@ std::string FormatSegmentQuery(const TableDefinition& table, const Segment& segm
                                        FormatLiteral(BigInt(date), table.columns[column].type)));
     }
   }
-  return conditions.empty() ? query : query + " WHERE " + JoinSql(conditions, " AND ");
+  if (conditions.empty()) return query;
+  // DuckDB pushes no filter below an OFFSET, so no expression can fail on a deleted row.
+  return fmt::format("({} WHERE {} OFFSET 0)", query, JoinSql(conditions, " AND "));
 }
 
 }  // namespace
