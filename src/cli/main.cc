@@ -15,6 +15,7 @@
 #include "cli/decimal_options.h"
 #include "cli/empty_options.h"
 #include "cli/help.h"
+#include "common/duckdb.h"
 #include "common/error.h"
 #include "common/system_memory.h"
 #include "common/text_table.h"
@@ -88,6 +89,10 @@ int RunCommandLine(int argument_count, char** arguments) {
     return ReportError(error, kExitEnvironmentError);
   } catch (const std::system_error& error) {
     return ReportError(error, kExitEnvironmentError);
+  } catch (const DuckDbError& error) {
+    const bool is_environment_error =
+        error.GetKind() == DuckDbErrorKind::kOutOfMemory || error.GetKind() == DuckDbErrorKind::kEnvironment;
+    return ReportError(error, is_environment_error ? kExitEnvironmentError : kExitInternalError);
   } catch (const std::bad_alloc&) {
     std::cerr << "error: out of memory\n";
     return kExitEnvironmentError;

@@ -4,10 +4,12 @@
 
 #include <CLI/CLI.hpp>
 #include <csignal>
+#include <system_error>
 
 #include "cli/commands.h"
 #include "cli/log_format.h"
 #include "common/allocation_retry.h"
+#include "common/duckdb.h"
 #include "server/node/node.h"
 
 namespace tercet {
@@ -15,6 +17,30 @@ namespace {
 
 // A compilation or a task may outlast it. Exiting is safe at any time, because a crash is.
 constexpr unsigned kShutdownTimeoutSeconds = 3;
+constexpr timespec kStartRetryInterval{.tv_sec = 1};
+
+// Whether the system refused memory or a thread.
+bool IsResourceShortage(const std::exception& error) {
+  if (const auto* system_error = dynamic_cast<const std::system_error*>(&error)) {
+    return system_error->code().value() == EAGAIN || system_error->code().value() == ENOMEM;
+  }
+  if (const auto* duckdb_error = dynamic_cast<const DuckDbError*>(&error))
+    return duckdb_error->GetKind() == DuckDbErrorKind::kOutOfMemory;
+  return dynamic_cast<const std::bad_alloc*>(&error) != nullptr;
+}
+
+// Null if one of `stop_signals` arrives during a shortage.
+std::unique_ptr<Node> StartNodeWithRetries(const NodeConfig& config, const sigset_t& stop_signals) {
+  do {
+    try {
+      return StartNode(config, {.owns_process = true});
+    } catch (const std::exception& error) {
+      if (!IsResourceShortage(error)) throw;
+      spdlog::error("event=start_failed cause=\"waiting for memory or a thread\" detail={:?}", error.what());
+    }
+  } while (sigtimedwait(&stop_signals, nullptr, &kStartRetryInterval) < 0);
+  return nullptr;
+}
 
 void RunNode(const std::filesystem::path& config_path) {
   // Before any thread starts, so that all of them inherit the mask.
@@ -26,8 +52,9 @@ void RunNode(const std::filesystem::path& config_path) {
 
   const NodeConfig config = LoadNodeConfig(config_path);
   SetLogfmtPattern(fmt::format("{}/{}", config.organization, config.name));
-  const std::unique_ptr<Node> node = StartNode(config, {.owns_process = true});
   RetrySmallAllocations();
+  const std::unique_ptr<Node> node = StartNodeWithRetries(config, signals);
+  if (!node) return;
   int signal_number = 0;
   sigwait(&signals, &signal_number);
   spdlog::info("event=node_stopping signal={}", signal_number);

@@ -6,6 +6,7 @@
 #include <httplib.h>
 #include <spdlog/spdlog.h>
 
+#include <future>
 #include <thread>
 
 #include "common/error.h"
@@ -16,7 +17,7 @@ namespace tercet {
 namespace {
 
 // A connection occupies a thread. Connections beyond the threads and the queue are closed.
-constexpr size_t kIdleThreadCount = 2;
+constexpr size_t kIdleThreadCount = 1;  // httplib::ThreadPool aborts if it can start only some of them
 constexpr size_t kMaxThreadCount = 64;
 constexpr size_t kMaxQueuedConnectionCount = 256;
 constexpr std::chrono::seconds kIoTimeout{2};
@@ -79,6 +80,8 @@ HttpResponse CallHandler(const HttpHandler& handler, const httplib::Request& req
 // httplib::ThreadPool adds threads on demand, and the listener's thread does not handle a failure of that.
 class ConnectionQueue : public httplib::TaskQueue {
  public:
+  ~ConnectionQueue() override { pool_.shutdown(); }
+
   bool enqueue(std::function<void()> serve) override {
     try {
       return pool_.enqueue(std::move(serve));
@@ -97,14 +100,15 @@ class ConnectionQueue : public httplib::TaskQueue {
 
 struct HttpServer::State {
   std::unique_ptr<httplib::Server> server;
+  std::unique_ptr<ConnectionQueue> queue;  // until the server takes it
   std::jthread thread;
 };
 
 HttpServer::HttpServer(const std::string& address, const std::optional<Credentials>& credentials,
                        HttpHandler handler)
-    : state_(std::make_unique<State>(CreateServer(credentials))) {
+    : state_(std::make_unique<State>(CreateServer(credentials), std::make_unique<ConnectionQueue>())) {
   httplib::Server& server = *state_->server;
-  server.new_task_queue = [] { return new ConnectionQueue(); };
+  server.new_task_queue = [this] { return state_->queue.release(); };
   // The default, SO_REUSEPORT, would let two nodes share a port without an error.
   server.set_socket_options(
       [](socket_t socket) { httplib::set_socket_opt(socket, SOL_SOCKET, SO_REUSEADDR, 1); });
@@ -126,11 +130,17 @@ HttpServer::HttpServer(const std::string& address, const std::optional<Credentia
         return httplib::Server::HandlerResponse::Handled;
       });
   const auto [host, port] = ParseAddress(address);
-  if (!server.bind_to_port(host, port)) {
+  // Only a server that has listened closes its socket, so the thread must exist before the socket does.
+  std::packaged_task<bool()> bind_socket([&] { return server.bind_to_port(host, port); });
+  const std::shared_future<bool> is_bound = bind_socket.get_future();
+  state_->thread = std::jthread([&server, is_bound, bind_socket = std::move(bind_socket)]() mutable {
+    bind_socket();
+    if (is_bound.get()) server.listen_after_bind();
+  });
+  if (!is_bound.get()) {
     throw EnvironmentError(
         fmt::format("cannot listen on {}: the port is in use, or the host is not this machine", address));
   }
-  state_->thread = std::jthread([&server] { server.listen_after_bind(); });
   server.wait_until_ready();
 }
 
