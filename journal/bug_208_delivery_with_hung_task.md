@@ -10,4 +10,4 @@
 
 **Cost.** One probe per second for each long call, and a field in a worker's report. A sync that outlasts `--timeout` fails the delivery with exit code 3.
 
-**Open.** While `strace` fails every read of a Parquet file with `EINTR`, the reader retries without end, and the command outlasts its timeout. No input file is known to cause such a loop. `looping_deliveries.delivery_with_looping_read` is expected to fail.
+**The looping read.** While `strace` failed every read of a file with `EINTR`, the command still outlasted its timeout, because `std::ifstream` and `SystemFile` repeated the read without end. A read or write now fails after 100 such attempts, and source files and segments are read through `InputFileStream`. The task then fails and is retried until the timeout. No other loop is known. The tests are `looping_deliveries.*` and `interrupted_reads.*`.

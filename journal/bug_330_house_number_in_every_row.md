@@ -1,9 +1,7 @@
 # Bug 330: an unquoted `Main St,12` before an empty last value in every CSV row is read as two values
 
-**Found by** a review of the fix of bug 226, by a model. Under `address,floor`, the house number is stored as the floor.
-
-**Cause.** A separator at the end of every row is accepted, and the number fits its column.
-
-**Open.** No fix is possible without refusing valid files. An exporter that ends rows with a separator writes the same bytes for the floor 12. `csv_heuristics.trailing_separator_after_text` requires that `x,10,` under `name,quantity` is accepted, with the same column types. The exporter must quote values that contain the separator.
-
-**Tests.** `ambiguous_csv_rows.house_number_in_every_row`, expected to fail.
+- **Found by** a review of the fix of bug 226, by a model.
+- **Symptom.** Under `address,floor`, the house number is stored as the floor. One row without a comma in its address, or with a floor, makes the file invalid.
+- **Cause.** A separator at the end of every row is accepted, and the number fits its column.
+- **Open.** No fix is possible without refusing ordinary files. An exporter that ends rows with a separator writes the same bytes for the floor 12. `csv_heuristics.trailing_separator_after_text` requires that `x,10,` under `name,quantity` loads without an option, with the same types and row count. All rows have the fault, so a comparison among them, as for bugs 329 and 331, has no evidence. Only the meaning of the words differs. The command now warns.
+- **Tests.** `ambiguous_csv_rows.house_number_in_every_row`, expected to fail. `CsvConversionTest.AcceptsATrailingSeparatorAfterCodesInManyRows` checks the warning.

@@ -1,7 +1,8 @@
-# Bug 494: a labelled total of zero is stored if another row has NULL in the same column (open)
+# Bug 494: a labelled total of zero was stored if another row had NULL in the same column
 
-- **Found by** an independent test of the fix of bug 481, by a model. `c6e175e` has it too.
-- **Symptom.** A balanced ledger of 100 rows that ends with `Report Total,,0.00` has 101 rows, also with `--total-row skip`. Sums are right.
-- **Cause.** A label of several words may be a name. `FindSums` therefore takes such a row for a total of zero only if it is the only row with NULL in some column.
-- **Attempts.** None yet. Accepting any NULL in that row is the next one; it must not skip a real last row such as `Total Energies,,0.00`.
-- **Tests.** `zero_total_with_nulls.null_memo*`, expected to fail.
+- **Found by** an independent test of the fix of bug 481, by a model.
+- **Symptom.** A balanced ledger of 100 rows that ends with `Report Total,,0.00` had 101 rows, also with `--total-row skip`. `c6e175e` has it too.
+- **Cause.** A total of zero without a label, or with one that may be a name, had to be the only row with NULL in some column.
+- **Fix.** A word such as `Total` suffices if the row has no number of its own; the currency `ALL` does not. Without a label, any empty field suffices. A labelled zero in a footer counts too. `Total Energies,,0.00` is refused, and not skipped, if other rows leave that field empty.
+- **Tests.** `zero_total_with_nulls.*`, `CsvConversionTest.FindsAZeroTotalWhateverTheOtherRowsLeaveEmpty`.
+- **Cost.** Such a real last row of a balanced ledger needs `--total-row keep`. That was the only new refusal among 600 generated valid files, for all CSV fixes from this one to bug 530.

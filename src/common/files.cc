@@ -11,6 +11,7 @@
 #include "common/crypto.h"
 #include "common/error.h"
 #include "common/file_operations.h"
+#include "common/input_file_stream.h"
 
 namespace tercet {
 namespace {
@@ -64,9 +65,10 @@ class SystemFile : public WritableFile, public ReadableFile {
   void Append(std::string_view bytes) override {
     while (!bytes.empty()) {
       const FileOperation operation(path_);
-      const ssize_t byte_count = write(descriptor_, bytes.data(), bytes.size());
-      if (byte_count < 0 && errno != EINTR) FailOperation("write", path_);
-      if (byte_count > 0) bytes.remove_prefix(byte_count);
+      const ssize_t byte_count =
+          RetryInterruptedCall([&] { return write(descriptor_, bytes.data(), bytes.size()); });
+      if (byte_count < 0) FailOperation("write", path_);
+      bytes.remove_prefix(byte_count);
     }
   }
 
@@ -90,11 +92,12 @@ class SystemFile : public WritableFile, public ReadableFile {
     std::string bytes(byte_count, '\0');
     for (size_t size = 0; size < byte_count;) {
       const FileOperation operation(path_);
-      const ssize_t read_count =
-          pread(descriptor_, bytes.data() + size, byte_count - size, static_cast<off_t>(offset + size));
+      const ssize_t read_count = RetryInterruptedCall([&] {
+        return pread(descriptor_, bytes.data() + size, byte_count - size, static_cast<off_t>(offset + size));
+      });
       if (read_count == 0) FailOperation("read", path_, std::make_error_code(std::errc::io_error));
-      if (read_count < 0 && errno != EINTR) FailOperation("read", path_);
-      if (read_count > 0) size += read_count;
+      if (read_count < 0) FailOperation("read", path_);
+      size += read_count;
     }
     return bytes;
   }
@@ -106,10 +109,11 @@ class SystemFile : public WritableFile, public ReadableFile {
     while (true) {
       if (size == content.size()) content.resize(2 * size);
       const FileOperation operation(path_);
-      const ssize_t byte_count = read(descriptor_, content.data() + size, content.size() - size);
+      const ssize_t byte_count = RetryInterruptedCall(
+          [&] { return read(descriptor_, content.data() + size, content.size() - size); });
       if (byte_count == 0) break;
-      if (byte_count < 0 && errno != EINTR) FailOperation("read", path_);
-      if (byte_count > 0) size += byte_count;
+      if (byte_count < 0) FailOperation("read", path_);
+      size += byte_count;
     }
     content.resize(size);
     return content;

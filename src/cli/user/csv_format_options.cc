@@ -41,6 +41,12 @@ void AddCsvFormatOptions(CLI::App& command, CsvFormat& format) {
       .add_flag("--no-header", format.has_no_header,
                 "The fields are the table's columns, in the schema's order")
       ->group(group);
+  command
+      .add_option("--title-lines", format.title_line_count,
+                  "The lines above the header that are a title, even if they look like rows")
+      ->type_name("COUNT")
+      ->excludes("--no-header")
+      ->group(group);
   command.add_option("--total-row", format.total_row, "Whether to keep a last row that looks like a total")
       ->check(CLI::IsMember({"skip", "keep"}))
       ->group(group);

@@ -4,11 +4,11 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <fstream>
 #include <functional>
 
 #include "common/crypto.h"
 #include "common/error.h"
+#include "common/input_file_stream.h"
 #include "local/snapshot/source_integrity.h"
 
 namespace tercet {
@@ -24,7 +24,7 @@ bool IsSegmentId(std::string_view id) {
 
 void VisitBlocks(const std::filesystem::path& file,
                  const std::function<void(std::string_view)>& visit_block) {
-  std::ifstream stream(file, std::ios::binary);
+  InputFileStream stream(file);
   std::string buffer(kBlockBytes, '\0');
   while (stream) {
     stream.read(buffer.data(), static_cast<std::streamsize>(buffer.size()));

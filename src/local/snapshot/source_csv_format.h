@@ -1,6 +1,7 @@
 // What an owner may state about its CSV files: the options of `tercet snapshot add` (docs/snapshots.md).
 #pragma once
 
+#include <cstdint>
 #include <string>
 
 namespace tercet {
@@ -19,6 +20,7 @@ struct CsvFormat {
   std::string escape;             // before a quote inside quotes: a quote or a backslash
   std::string total_row;          // "skip" or "keep": what to do with a row that looks like a total
   bool has_no_header = false;     // the fields are the table's columns, in order
+  uint64_t title_line_count = 0;  // of the first lines, which are no rows if the header is below them
 };
 
 }  // namespace tercet

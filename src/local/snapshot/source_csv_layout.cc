@@ -1,14 +1,16 @@
 #include "local/snapshot/source_csv_layout.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <array>
 #include <ranges>
 #include <set>
 #include <span>
+#include <utility>
 
 #include "common/ascii.h"
+#include "local/snapshot/source_csv_row_sample.h"
 #include "local/snapshot/source_csv_spelling.h"
 #include "local/snapshot/source_csv_text.h"
 #include "local/snapshot/table_columns.h"
@@ -30,6 +32,8 @@ constexpr std::array kPeriodLabels = {"period", "date_range", "from", "zeitraum"
 constexpr std::string_view kReportYearLabel =
     "((fiscal|financial|calendar|tax|report(ing)?)_)?(year|month|period)|fy|jahr|monat";
 constexpr std::string_view kYearOrMonth = "(19|20)[0-9]{2}(-?(0[1-9]|1[0-2]))?";
+constexpr std::string_view kTitleWords =
+    "report_export_extract_statement_title_list_summary_overview_sheet_table_data_bericht";
 
 // The most likely one is first.
 std::vector<std::string> ListSeparators(const CsvFormat& format) {
@@ -53,6 +57,14 @@ enum class RowEvidence {
   kTypedValue,   // and one of them is neither
 };
 
+// Of a line above the header.
+enum class LineKind {
+  kTitle,
+  kSingleText,    // a valid row whose only value resembles the first field of the rows
+  kLabeledValue,  // a valid row that is more likely a title, such as `Year,2026,,`
+  kRow,
+};
+
 class LayoutFinder {
  public:
   LayoutFinder(TaskDatabase& database, const TableDefinition& table, const SourceFile& file)
@@ -61,15 +73,17 @@ class LayoutFinder {
   CsvLayout FindLayout(std::string_view& text, uint64_t line_number) {
     data_ = {text, line_number};
     header_line_number_ = line_number;
-    const std::vector<Line> lines = ListFirstLines();
+    std::vector<Line> lines = ListFirstLines();
     file_.csv_format.has_no_header ? AssumeSchemaOrder() : FindHeader(lines);
     if (layout_.field_names.size() > kMaxFieldCount) {
       throw UserError(fmt::format("{}: line {} has {} fields, but at most {} are supported", file_.path,
                                   header_line_number_, layout_.field_names.size(), kMaxFieldCount));
     }
     MatchColumns();
+    std::erase_if(lines, [&](const Line& line) { return line.number <= file_.csv_format.title_line_count; });
     CheckEarlierHeaders(lines);
     CheckTitle(lines);
+    layout_.has_byte_order_mark = text.starts_with(kByteOrderMark);
     text = data_.text;
     layout_.first_data_line_number = data_.number;
     return layout_;
@@ -215,7 +229,7 @@ class LayoutFinder {
         if (!IsEarlierExport({line, header}, *header, separator)) continue;
         throw UserError(fmt::format(
             "{0}: lines {1} and {2} are different headers; add each part as a file of its own, or "
-            "remove lines {1} to {3} if they are a title",
+            "state --title-lines {3} if lines {1} to {3} are a title",
             file_.path, line->number, header_line_number_, header_line_number_ - 1));
       }
     }
@@ -246,10 +260,13 @@ class LayoutFinder {
         std::ranges::find_first_of(names, ParseTrimmedFields(header, layout_.separator)) != names.end();
     if (std::ranges::max(rows) < RowEvidence::kValidValues && std::ranges::any_of(names, is_number_or_date))
       return false;
-    if (!has_same_spelling && !is_adjacent)
-      return match_count > 1 && rows.front() >= RowEvidence::kValidValues &&
-             (rows.size() > kMaxSummaryRowCount || !LacksRequiredColumn(names));
     const auto typed_row_count = std::ranges::count(rows, RowEvidence::kTypedValue);
+    if (!has_same_spelling && !is_adjacent) {
+      const bool has_only_names = match_count + std::ranges::count(names, "") == names.size();
+      const bool has_row = rows.front() >= RowEvidence::kValidValues ||
+                           std::cmp_greater(typed_row_count, has_only_names ? 0 : kMaxSummaryRowCount);
+      return match_count > 1 && has_row && (rows.size() > kMaxSummaryRowCount || !LacksRequiredColumn(names));
+    }
     if (!IsFieldName(names.front()))
       return match_count > 1 && (rows.front() >= RowEvidence::kValidValues || typed_row_count > 0);
     if (match_count > 1)
@@ -289,8 +306,11 @@ class LayoutFinder {
   }
 
   // Sorting or concatenating files moves rows above the header.
-  void CheckTitle(const std::vector<Line>& lines) const {
+  void CheckTitle(const std::vector<Line>& lines) {
+    if (lines.empty() || lines.front().number >= header_line_number_) return;
+    const CsvRowSample sample(MakeCsvParser(file_, layout_.separator, data_.number), data_.text);
     uint64_t adjacent_line_number = header_line_number_;  // from there to the header, no line is empty
+    std::map<LineKind, uint64_t> first_line_numbers;
     for (const Line& line : std::views::reverse(lines)) {
       if (line.number >= header_line_number_) continue;
       CsvParser parser = MakeCsvParser(file_, layout_.separator, line.number);
@@ -298,25 +318,77 @@ class LayoutFinder {
       const std::vector<CsvField> fields = ParseFields(parser, text);
       if (!fields.empty() && std::ranges::all_of(fields, IsBlankField)) continue;
       if (line.number + 1 == adjacent_line_number) adjacent_line_number = line.number;
-      if (!LooksLikeRow(fields, line.number == adjacent_line_number)) continue;
-      throw UserError(fmt::format(
-          "{}: line {} looks like a row of {}, but is above the header on line {}; move the header above it, "
-          "or remove it if it is a title",
-          file_.path, line.number, table_.name, header_line_number_));
+      const LineKind kind = ClassifyLine(fields, line.number == adjacent_line_number, sample);
+      if (kind == LineKind::kRow) FailRowAboveHeader(line.number);
+      first_line_numbers[kind] = line.number;
     }
+    auto line = first_line_numbers.find(LineKind::kLabeledValue);
+    if (first_line_numbers.size() == 1 && first_line_numbers.contains(LineKind::kSingleText)) {
+      line = first_line_numbers.begin();
+      // A row with one NULL is common, and one with nothing but NULLs in several columns is rare.
+      if (layout_.field_names.size() == 2 && line->second == adjacent_line_number)
+        FailRowAboveHeader(line->second);
+    }
+    if (line == first_line_numbers.end()) return;
+    layout_.title_warning = fmt::format("line {} was skipped as a title, but is also a valid row of {}; {}",
+                                        line->second, table_.name, FormatTitleRemedy());
+  }
+
+  std::string FormatTitleRemedy() const {
+    return fmt::format("move the header above it, or state --title-lines {} if it is a title",
+                       header_line_number_ - 1);
+  }
+
+  [[noreturn]] void FailRowAboveHeader(uint64_t line_number) const {
+    throw UserError(fmt::format("{}: line {} looks like a row of {}, but is above the header on line {}; {}",
+                                file_.path, line_number, table_.name, header_line_number_,
+                                FormatTitleRemedy()));
   }
 
   // The columns that are not text decide. If they are absent or NULL, a title has one value, or a blank line
   // after it.
-  bool LooksLikeRow(const std::vector<CsvField>& fields, bool is_adjacent_to_header) const {
-    if (fields.empty()) return false;
+  LineKind ClassifyLine(const std::vector<CsvField>& fields, bool is_adjacent_to_header,
+                        const CsvRowSample& sample) const {
+    if (fields.empty()) return LineKind::kTitle;
     const auto continues_sentence = [&](const CsvField& field) {
       return !layout_.is_header_padded && !field.is_quoted && field.text.find_first_not_of(' ') == 1;
     };
-    if (TrimSpaces(fields[0].text).ends_with(':') || fields[0].text.starts_with("sep=") ||
-        (layout_.separator == "," && fields.size() > 1 && continues_sentence(fields[1])) ||
-        IsReportPeriod(fields))
-      return false;
+    const std::string_view label = fields[0].text;
+    if (TrimSpaces(label).ends_with(':') || label.starts_with("sep=") ||
+        (layout_.separator == "," && fields.size() > 1 && continues_sentence(fields[1])))
+      return LineKind::kTitle;
+    const auto [valid_count, invalid_count] = CountTypedValues(fields);
+    const size_t value_count = fields.size() - std::ranges::count_if(fields, IsBlankField);
+    if (fields.size() < layout_.field_names.size()) {
+      const bool is_row =
+          valid_count > 1 && invalid_count == 0 && (is_adjacent_to_header || valid_count == fields.size());
+      return is_row && !IsReportPeriod(fields) ? LineKind::kRow : LineKind::kTitle;
+    }
+    if (valid_count == 0 && invalid_count == 0) {
+      if (value_count < std::min<size_t>(layout_.field_names.size(), 2)) {
+        return sample.MatchesFirstPattern(label) && !DescribesTable(label) ? LineKind::kSingleText
+                                                                           : LineKind::kTitle;
+      }
+      if (!is_adjacent_to_header) return LineKind::kTitle;
+    } else if (valid_count <= invalid_count) {
+      return LineKind::kTitle;
+    }
+    const LineKind labeled_kind = invalid_count == 0 ? LineKind::kLabeledValue : LineKind::kTitle;
+    const bool is_pair = value_count == 2 && !IsBlankField(fields[0]) && !IsBlankField(fields[1]);
+    if (IsReportPeriod(fields) || (is_pair && IsReportDate(label, fields[1].text)) ||
+        (is_pair && fields.size() > 2 && IsReportYear(label, fields[1].text)))
+      return sample.HasFirstValue(label) ? LineKind::kRow : labeled_kind;
+    // Such as `Branch,12,,` above a blank line, or above rows that it does not resemble.
+    const bool is_labeled_value = is_pair && valid_count == 1 && fields.size() > 2 &&
+                                  label.find_first_of("0123456789") == std::string_view::npos &&
+                                  (!is_adjacent_to_header || (!sample.MatchesFirstPattern(label) &&
+                                                              sample.CountUnusualEmptyFields(fields) > 1));
+    return is_labeled_value ? labeled_kind : LineKind::kRow;
+  }
+
+  // Of the columns that are not text, the numbers of valid and of invalid values. A NULL in a NOT NULL column
+  // of any type is invalid.
+  std::pair<size_t, size_t> CountTypedValues(const std::vector<CsvField>& fields) const {
     size_t valid_count = 0;
     size_t invalid_count = 0;
     for (const auto& [column, field] : layout_.column_fields) {
@@ -329,18 +401,20 @@ class LayoutFinder {
         ++(HasSpelling(text, definition.type) ? valid_count : invalid_count);
       }
     }
-    if (fields.size() < layout_.field_names.size())
-      return valid_count > 1 && invalid_count == 0 && (is_adjacent_to_header || valid_count == fields.size());
-    const size_t value_count = fields.size() - std::ranges::count_if(fields, IsBlankField);
-    const bool is_pair = value_count == 2 && !IsBlankField(fields[0]) && !IsBlankField(fields[1]);
-    if (is_pair && IsReportDate(fields[0].text, fields[1].text)) return false;
-    if (is_pair && fields.size() > 2 && IsReportYear(fields[0].text, fields[1].text)) return false;
-    // Such as `Branch,12,,` above a blank line.
-    const bool is_labeled_value = is_pair && !is_adjacent_to_header && valid_count == 1 &&
-                                  fields.size() > 2 &&
-                                  fields[0].text.find_first_of("0123456789") == std::string_view::npos;
-    if (valid_count > 0 || invalid_count > 0) return valid_count > invalid_count && !is_labeled_value;
-    return is_adjacent_to_header && value_count >= std::min<size_t>(layout_.field_names.size(), 2);
+    return {valid_count, invalid_count};
+  }
+
+  // Whether `text` contains a word such as "report", or a word of the table's name or of the header.
+  bool DescribesTable(std::string_view text) const {
+    constexpr size_t kMinWordLength = 4;
+    const std::string name = NormalizeName(text);
+    const std::string words =
+        fmt::format("{}_{}_{}", kTitleWords, NormalizeName(table_.name), fmt::join(layout_.field_names, "_"));
+    return std::ranges::any_of(std::views::split(words, '_'), [&](const auto& part) {
+      std::string_view word(part.begin(), part.end());
+      if (word.size() > kMinWordLength && word.ends_with('s')) word.remove_suffix(1);
+      return word.size() >= kMinWordLength && name.find(word) != std::string::npos;
+    });
   }
 
   // Such as `As of,2026-12-31`.

@@ -22,7 +22,9 @@ struct CsvLayout {
   // The header shows how the exporter writes every row.
   bool is_header_quoted = false;
   bool is_header_padded = false;
+  bool has_byte_order_mark = false;  // at the start of the file
   uint64_t first_data_line_number = 1;
+  std::string title_warning;  // about a skipped line that is also a valid row; empty if there is none
 };
 
 // Trimmed, in lower case, and with underscores for spaces and line breaks.

@@ -26,6 +26,14 @@ bool CsvRecord::IsBlank() const {
          fields[0].text.find_first_not_of(" \t") == std::string_view::npos;
 }
 
+std::string CsvRecord::JoinFields(const std::string& separator) const {
+  std::string text;
+  for (const CsvField& field : fields) text.append(field.text).append(separator);
+  text.resize(text.size() - separator.size());
+  std::ranges::replace(text, '\r', '\n');
+  return text;
+}
+
 CsvParser::CsvParser(std::string path, std::string separator, bool has_backslash_escapes,
                      uint64_t line_number)
     : path_(std::move(path)),

@@ -41,6 +41,8 @@ struct CsvRecord {
 
   // It is a line with nothing but spaces and tabs.
   bool IsBlank() const;
+  // The texts of the fields between `separator`, with LF for each CR.
+  std::string JoinFields(const std::string& separator) const;
 };
 
 // Follows RFC 4180. In addition, a line may end in LF or CR, spaces may surround a quoted field, and a quote

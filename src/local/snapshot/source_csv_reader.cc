@@ -108,6 +108,8 @@ class RowWriter {
     return row_count_;
   }
 
+  std::vector<std::string> ListWarnings() const { return checker_.ListWarnings(); }
+
  private:
   // Some exporters quote or pad the fields of an empty row. Such a row is data only if it can be valid.
   bool IsEmpty(const CsvField& field) const {
@@ -211,7 +213,11 @@ void CsvReader::WriteRows() {
     if (parser && writer) {
       while (text.size() > kept_byte_count && text != kByteOrderMark)
         writer->WriteRecord(parser->ParseRecord(text));
-      if (is_file_end) row_count_ = writer->FinishFile();
+      if (is_file_end) {
+        row_count_ = writer->FinishFile();
+        warnings_ = writer->ListWarnings();
+        if (!layout_.title_warning.empty()) warnings_.insert(warnings_.begin(), layout_.title_warning);
+      }
       ambiguous_backslash_line_ = parser->GetAmbiguousBackslashLine();
     }
     buffer.erase(0, buffer.size() - text.size());

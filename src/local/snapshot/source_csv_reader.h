@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <string>
+#include <vector>
 
 #include "local/snapshot/source_csv_layout.h"
 #include "local/snapshot/source_file.h"
@@ -21,6 +22,8 @@ class CsvReader {
   const CsvLayout& GetLayout() const { return layout_; }
   // Includes a total row.
   uint64_t GetRowCount() const { return row_count_; }
+  // As in SourceFile.
+  const std::vector<std::string>& GetWarnings() const { return warnings_; }
   // As in CsvParser.
   uint64_t GetAmbiguousBackslashLine() const { return ambiguous_backslash_line_; }
   // A FROM item with the columns of the table as text, under their positional names. Its column `labels` has
@@ -38,6 +41,7 @@ class CsvReader {
   const SourceFile& file_;
   const std::filesystem::path rows_path_;
   CsvLayout layout_;
+  std::vector<std::string> warnings_;
   uint64_t row_count_ = 0;
   uint64_t ambiguous_backslash_line_ = 0;
 };

@@ -16,6 +16,22 @@ constexpr std::string_view kDigits = "0123456789";
 constexpr size_t kThousandsGroupDigits = 3;
 // An address has fewer numbers that fit the adjacent columns.
 constexpr size_t kMinEnclosedValueCount = 4;
+// Among so many rows, some surname or street is longer than a code.
+constexpr uint64_t kMinRecordsWithCodes = 100;
+
+// Such as a country or a currency.
+bool IsCode(std::string_view text) {
+  return text.size() <= 3 && text.find_first_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ") == std::string_view::npos;
+}
+
+// By field, whether it is a number or a date.
+std::vector<bool> ListTypedFields(const TableDefinition& table, const CsvLayout& layout) {
+  std::vector<bool> is_typed_field(layout.field_names.size());
+  for (const auto& [column, field] : layout.column_fields)
+    is_typed_field[field] =
+        IsNumberType(table.columns[column].type) || IsTemporal(table.columns[column].type);
+  return is_typed_field;
+}
 
 // Such as `-12` or `1.234`, but no date or fraction.
 bool IsIntegerPart(std::string_view text) {
@@ -53,7 +69,8 @@ CsvRecordChecker::CsvRecordChecker(const TableDefinition& table, const SourceFil
     : file_(file),
       layout_(layout),
       field_columns_(layout.field_names.size()),
-      field_names_(layout.field_names.begin(), layout.field_names.end()) {
+      field_names_(layout.field_names.begin(), layout.field_names.end()),
+      stray_quotes_(layout.separator, ListTypedFields(table, layout)) {
   for (const auto& [column, field] : layout.column_fields) field_columns_[field] = &table.columns[column];
   field_names_.erase("");
 }
@@ -70,8 +87,11 @@ void CsvRecordChecker::CheckRecord(const CsvRecord& record) {
                                 record.line_number,
                                 file_.csv_format.has_no_header ? ", or omit --no-header" : ""));
   }
-  if (!layout_.is_header_quoted && file_.csv_format.escape.empty() && EnclosesTypedValues(record))
-    FailStrayQuote(record.line_number);
+  CheckByteOrderMark(record);
+  if (!layout_.is_header_quoted && file_.csv_format.escape.empty()) {
+    if (EnclosesTypedValues(record)) FailStrayQuote(record.line_number);
+    stray_quotes_.AddRecord(record, MayBeSeveralRows(record, 2));
+  }
   if (!uses_quotes_ && std::ranges::any_of(record.fields, &CsvField::is_quoted)) {
     ++quoted_record_count_;
     // An address of two lines can have the fields of two rows, so the quotes must enclose a complete row.
@@ -89,20 +109,65 @@ void CsvRecordChecker::CheckRecord(const CsvRecord& record) {
   if (field_count > first_field_count_) FailFieldCount(record.line_number, field_count);
   if (field_count < first_field_count_) FailFieldCount(first_line_number_, first_field_count_);
   if (field_count == field_columns_.size()) return;
-  has_unsplit_record_ = has_unsplit_record_ || !MayHaveSplitValue(record);
+  has_unsplit_record_ = has_unsplit_record_ || !MayHaveSplitValue(record, /*ignores_codes=*/false);
+  has_only_split_codes_ =
+      has_only_split_codes_ && !has_unsplit_record_ && !MayHaveSplitValue(record, /*ignores_codes=*/true);
+  has_only_house_numbers_ = has_only_house_numbers_ && MayEndWithHouseNumber(record);
   const CsvField& surplus_field = record.fields[field_columns_.size()];
   has_null_surplus_field_ |= surplus_field.text.empty() && !surplus_field.is_quoted;
 }
 
+// The mark starts either a concatenated file or a text. In a file that starts with one, the former is likely.
+void CsvRecordChecker::CheckByteOrderMark(const CsvRecord& record) {
+  if (!record.has_byte_order_mark || record.line_number == 1 || record.fields[0].is_quoted ||
+      field_columns_[0] == nullptr || !IsTextField(0) || byte_order_mark_line_ != 0)
+    return;
+  byte_order_mark_line_ = record.line_number;
+  if (layout_.has_byte_order_mark) return;
+  throw UserError(fmt::format(
+      "{}: line {} starts with U+FEFF, which is ambiguous; remove it if it is the byte-order mark of a "
+      "concatenated file, or quote the value of column {} if it contains that character",
+      file_.path, record.line_number, field_columns_[0]->name));
+}
+
+std::vector<std::string> CsvRecordChecker::ListWarnings() const {
+  std::vector<std::string> warnings;
+  if (byte_order_mark_line_ != 0) {
+    warnings.push_back(fmt::format(
+        "U+FEFF at the start of line {} was removed as the byte-order mark of a concatenated file; quote the "
+        "value of column {} if it contains that character",
+        byte_order_mark_line_, field_columns_[0]->name));
+  }
+  if (stray_quotes_.GetAmbiguousLine() != 0) {
+    warnings.push_back(fmt::format(
+        "line {} opens a quote whose lines were read as one value, but each can be a row; quote each value "
+        "that contains a quote, or state --escape '\"' if those lines are one value",
+        stray_quotes_.GetAmbiguousLine()));
+  }
+  if (MayEndWithEmptyValue() && file_.csv_format.escape.empty() &&
+      (has_only_split_codes_ || has_only_house_numbers_)) {
+    warnings.emplace_back(
+        "the empty surplus field of each row was ignored, but an unquoted separator may have shifted the "
+        "last "
+        "values; quote each value that contains the separator, or state --escape '\"' if none is unquoted");
+  }
+  return warnings;
+}
+
 // If a value was split, the empty surplus field is the record's last value.
+bool CsvRecordChecker::MayEndWithEmptyValue() const {
+  return first_field_count_ > field_columns_.size() &&
+         (field_columns_.back() == nullptr || field_columns_.back()->is_nullable ||
+          (IsTextField(field_columns_.size() - 1) && !has_null_surplus_field_));
+}
+
 void CsvRecordChecker::CheckSurplusFields() const {
-  if (first_field_count_ <= field_columns_.size()) return;
-  const bool may_be_last_value = field_columns_.back() == nullptr || field_columns_.back()->is_nullable ||
-                                 (IsTextField(field_columns_.size() - 1) && !has_null_surplus_field_);
-  if (!may_be_last_value || (has_unsplit_record_ && record_count_ > 1)) return;
-  if (!file_.csv_format.has_no_header) FailFieldCount(first_line_number_, first_field_count_);
-  // No header can declare the surplus fields, but --escape states that the exporter quotes its values.
-  if (file_.csv_format.escape == "\"") return;
+  // A comma can split values of more forms than MayHaveSplitValue knows, so one record is no evidence.
+  if (!MayEndWithEmptyValue() || (has_unsplit_record_ && (record_count_ > 1 || layout_.separator != ",")))
+    return;
+  // --escape states that the exporter quotes its values.
+  if (file_.csv_format.escape == "\"" || (has_only_split_codes_ && record_count_ >= kMinRecordsWithCodes))
+    return;
   FailFieldCount(
       first_line_number_, first_field_count_,
       "; if every row ends with the separator and no unquoted value contains it, state --escape '\"'");
@@ -111,6 +176,7 @@ void CsvRecordChecker::CheckSurplusFields() const {
 // In a file without quoting, one value may start with a quote and a later one end with it.
 void CsvRecordChecker::CheckQuoting() const {
   const bool are_most_quoted = quoted_record_count_ > 1 && 2 * quoted_record_count_ > record_count_;
+  if (!are_most_quoted && stray_quotes_.HasMergedRows()) FailStrayQuote(stray_quotes_.GetAmbiguousLine());
   if (uses_quotes_ || ambiguous_quote_line_ == 0 || are_most_quoted) return;
   FailStrayQuote(ambiguous_quote_line_);
 }
@@ -123,11 +189,11 @@ void CsvRecordChecker::FailStrayQuote(uint64_t line_number) const {
 }
 
 bool CsvRecordChecker::MayBeSeveralRows(const CsvRecord& record, int min_row_count) const {
-  std::string text;
-  for (const CsvField& field : record.fields) text.append(field.text).append(layout_.separator);
-  text.resize(text.size() - layout_.separator.size());
-  std::ranges::replace(text, '\r', '\n');
-  if (field_columns_.size() < 2 || text.find('\n') == std::string::npos) return false;
+  const auto has_line_break = [](const CsvField& field) {
+    return field.is_quoted && field.text.find_first_of("\r\n") != std::string_view::npos;
+  };
+  if (field_columns_.size() < 2 || std::ranges::none_of(record.fields, has_line_break)) return false;
+  const std::string text = record.JoinFields(layout_.separator);
   const auto line_count =
       std::ranges::count_if(std::views::split(text, '\n'), [](const auto& line) { return !line.empty(); });
   if (line_count < min_row_count) return false;
@@ -201,15 +267,25 @@ bool CsvRecordChecker::IsHeader(const CsvRecord& record) const {
 }
 
 // Such as `Smith, John`, `1,234.50` or `12,5`.
-bool CsvRecordChecker::MayHaveSplitValue(const CsvRecord& record) const {
+bool CsvRecordChecker::MayHaveSplitValue(const CsvRecord& record, bool ignores_codes) const {
   for (size_t field = 0; field + 1 < field_columns_.size(); ++field) {
     const auto& [left, is_left_quoted] = record.fields[field];
     const auto& [right, is_right_quoted] = record.fields[field + 1];
     if (is_left_quoted || is_right_quoted || left.empty()) continue;
-    if (right.starts_with(' ') || MayBeSplitNumber(record, field) || MayBeSplitText(record, field))
+    if (right.starts_with(' ') || MayBeSplitNumber(record, field) ||
+        (MayBeSplitText(record, field) && !(ignores_codes && IsCode(left))))
       return true;
   }
   return false;
+}
+
+// Such as `Main St,12`.
+bool CsvRecordChecker::MayEndWithHouseNumber(const CsvRecord& record) const {
+  const size_t field_count = field_columns_.size();
+  if (field_count < 2 || layout_.separator != "," || !IsTextField(field_count - 2)) return false;
+  const CsvField& street = record.fields[field_count - 2];
+  const CsvField& number = record.fields[field_count - 1];
+  return !street.is_quoted && !street.text.empty() && !number.is_quoted && IsIntegerPart(number.text);
 }
 
 bool CsvRecordChecker::MayBeSplitNumber(const CsvRecord& record, size_t field) const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "local/snapshot/source_csv_layout.h"
+#include "local/snapshot/source_csv_stray_quotes.h"
 
 namespace tercet {
 
@@ -22,15 +23,19 @@ class CsvRecordChecker {
   // After the last record.
   void CheckSurplusFields() const;
   void CheckQuoting() const;
+  std::vector<std::string> ListWarnings() const;
 
  private:
+  void CheckByteOrderMark(const CsvRecord& record);
+  bool MayEndWithEmptyValue() const;
   bool IsHeader(const CsvRecord& record) const;
   bool MayBeSeveralRows(const CsvRecord& record, int min_row_count) const;
   bool EnclosesTypedValues(const CsvRecord& record) const;
   bool RequiresQuotes(const CsvField& field) const;
   bool IsSeparatorCommonInText() const;
   bool MayBeUnquotedRow(std::string_view line) const;
-  bool MayHaveSplitValue(const CsvRecord& record) const;
+  bool MayHaveSplitValue(const CsvRecord& record, bool ignores_codes) const;
+  bool MayEndWithHouseNumber(const CsvRecord& record) const;
   bool MayBeSplitNumber(const CsvRecord& record, size_t field) const;
   bool MayBeSplitText(const CsvRecord& record, size_t field) const;
   bool IsTextField(size_t field) const;
@@ -42,6 +47,8 @@ class CsvRecordChecker {
   const CsvLayout& layout_;
   std::vector<const ColumnDefinition*> field_columns_;  // by field; null for one that the table lacks
   std::set<std::string> field_names_;
+  StrayQuoteDetector stray_quotes_;
+  uint64_t byte_order_mark_line_ = 0;  // of the first text from which a mark was removed
   uint64_t ambiguous_quote_line_ = 0;  // of the first record that MayBeSeveralRows
   uint64_t quoted_record_count_ = 0;   // until `uses_quotes_` is set
   bool uses_quotes_ = layout_.is_header_quoted || !file_.csv_format.escape.empty();
@@ -49,6 +56,8 @@ class CsvRecordChecker {
   uint64_t first_line_number_ = 0;
   size_t first_field_count_ = 0;
   bool has_unsplit_record_ = false;      // among those with surplus fields
+  bool has_only_split_codes_ = true;     // in each of them, only a code can start a split value
+  bool has_only_house_numbers_ = true;   // each of them MayEndWithHouseNumber
   bool has_null_surplus_field_ = false;  // the first of some record is empty and unquoted
 };
 

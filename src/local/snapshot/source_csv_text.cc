@@ -8,6 +8,7 @@
 #include <cerrno>
 #include <memory>
 
+#include "common/ascii.h"
 #include "common/error.h"
 
 namespace tercet {
@@ -93,6 +94,17 @@ std::string_view TrimSpaces(std::string_view text) {
     }
   }
   return text;
+}
+
+std::string GetTextPattern(std::string_view text) {
+  std::string pattern;
+  for (const char character : TrimSpaces(text)) {
+    char symbol = ConvertLetterToLowerCase(character);
+    if (!IsAscii(symbol) || (symbol >= 'a' && symbol <= 'z')) symbol = 'a';
+    if (symbol >= '0' && symbol <= '9') symbol = '9';
+    if (!pattern.ends_with(symbol)) pattern.push_back(symbol);
+  }
+  return pattern;
 }
 
 }  // namespace tercet

@@ -1,6 +1,7 @@
 // The text of a CSV file, before it is parsed.
 #pragma once
 
+#include <string>
 #include <string_view>
 
 #include "local/snapshot/source_file.h"
@@ -14,5 +15,8 @@ void ReadCsvText(const SourceFile& file, const ByteConsumer& consume_text);
 
 // Removes the leading and trailing characters of Unicode's category Zs, as DuckDB's `trim` does.
 std::string_view TrimSpaces(std::string_view text);
+
+// The trimmed `text` with `a` for each run of letters and `9` for each run of digits: "a-9" for "Loan-17".
+std::string GetTextPattern(std::string_view text);
 
 }  // namespace tercet

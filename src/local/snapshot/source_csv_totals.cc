@@ -22,10 +22,15 @@ constexpr std::string_view kLikelyLabel =
 constexpr std::string_view kPossibleLabel =
     R"((?im)(^|[\pZ*-])(grand_?|sub_?|eind|gesamt|zwischen|end)?(total[se]?|totaal|sum|sum+[ae]|somme|(ins)?gesamt|ergebnis|all)($|[\pZ:*.]))";
 constexpr std::string_view kLabelFragment = R"((?i)tota+l|\bsum(m[ae])?\b|gesamt)";
+// A company's name starts with the word instead.
+constexpr std::string_view kTrailingLabel = R"((?im)\pZtotals?[\pZ:*.]*$)";
+constexpr std::string_view kCurrencySuffix = R"(\([A-Z]{3}\)|\b(EUR|USD|GBP|CHF|JPY)\b)";
 // Further summaries and notes may follow a total.
 constexpr uint64_t kMaxFooterRows = 8;
 // With fewer, the last of some numbers is too often their sum by chance.
 constexpr uint64_t kMinRowsOfUnlabeledTotal = 4;
+// Likewise for a row that has a text, unless it has a fraction and alone leaves some column empty.
+constexpr uint64_t kMinRowsOfUnknownLabel = 10;
 // Of a total from the sum.
 constexpr double kMaxRelativeDeviation = 0.05;
 
@@ -36,13 +41,15 @@ std::string FormatMatch(std::string_view pattern) {
 bool IsSet(const SqlValue& flag) { return flag == SqlValue(BigInt(1)); }
 
 struct TotalRow {
-  uint64_t number = 0;      // zero if there is none
-  bool is_certain = false;  // it is the last row, and is unlikely to be data
+  uint64_t number = 0;              // zero if there is none
+  bool is_certain = false;          // it is the last row, and is unlikely to be data
+  bool may_be_coincidence = false;  // although it is certain: it has a name, or follows few rows
 };
 
 struct Sums {
   bool has_sum = false;        // some number of the candidates is a sum
   bool has_only_sums = false;  // each number of the last row is one
+  bool is_zero = false;        // each of the sums
 };
 
 // What a number is of the numbers above it, in ascending order of the evidence for a total row.
@@ -80,7 +87,9 @@ class TotalFinder {
     if (row_count_ == 0) return {};
     const TotalRow total = FindTotalOfAllRows();
     if (total.number != 0) return total;
-    return row_count_ < kMinRowsOfUnlabeledTotal ? FindTotalOfFewRows() : TotalRow{FindTotalInFooter()};
+    if (row_count_ < kMinRowsOfUnlabeledTotal) return FindTotalOfFewRows();
+    const TotalRow trailer = FindTotalWithUnknownLabel();
+    return trailer.number != 0 ? trailer : TotalRow{FindTotalInFooter()};
   }
 
  private:
@@ -103,20 +112,52 @@ class TotalFinder {
     const bool has_only_sums = sums.has_only_sums;
     if (has_likely_label_ && row_count_ > 1 && (has_gap_ || has_only_sums)) return {row_count_, true};
     if (number == row_count_) {
-      return {number,
-              has_certain_label_ || has_likely_label_ ||
-                  (has_name_ ? has_gap_ && has_only_sums : (has_label_ && has_gap_) || has_only_sums) ||
-                  IsInvalidAsData()};
+      if (has_certain_label_ || has_likely_label_ || IsInvalidAsData()) return {number, true};
+      const bool has_exact_sum = !HasOwnNumber() && HasStrongSum();
+      if (!has_name_) return {number, (has_label_ && has_gap_) || has_only_sums || has_exact_sum};
+      const bool has_total_label = has_label_word_ && (!sums.is_zero || MatchesLastLabels(kTrailingLabel));
+      return {number, has_exact_sum || (has_only_sums && (has_gap_ || has_total_label)), !has_exact_sum};
     }
     // The user expects a total, so its label alone raises the doubt.
     return {number == 0 && has_likely_label_ && format_.total_row == "skip" ? row_count_ : number};
+  }
+
+  // Such as `TRAILER,1002345.67,`. The last posting of a journal can equal the sum of the others too, but it
+  // has all of its fields.
+  TotalRow FindTotalWithUnknownLabel() const {
+    const bool is_sparse = has_empty_field_ || !MatchesLastLabels(R"(\S\s*\n\s*\S)");
+    const bool has_many_rows = row_count_ >= kMinRowsOfUnknownLabel;
+    if (!has_label_ || (!is_sparse && format_.total_row != "skip")) return {};
+    // Few round numbers, such as the bounds 30, 60, 90 and 180, often end with their sum.
+    if (!has_many_rows && !(has_gap_ && HasFraction())) return {};
+    const bool has_own_number = HasOwnNumber();
+    if ((has_own_number && !(has_gap_ && has_many_rows)) || !HasStrongSum()) return {};
+    return {row_count_, (is_sparse && !has_own_number) || IsInvalidAsData(), !has_gap_};
+  }
+
+  // Whether a number of the last row has one or two decimal digits that are not zero.
+  bool HasFraction() const {
+    const SqlRow row = ReadLastRow();
+    return std::ranges::any_of(std::views::keys(layout_.column_fields), [&](size_t column) {
+      if (!IsNumberType(table_.columns[column].type) || IsNull(row[column])) return false;
+      const auto& text = std::get<std::string>(row[column]);
+      const size_t index = text.find_last_of(".,");
+      return index != std::string::npos && text.size() - index <= 3 &&
+             text.find_first_of("123456789", index) != std::string::npos;
+    });
+  }
+
+  bool MatchesLastLabels(std::string_view pattern) const {
+    return IsSet(QueryRows(fmt::format("SELECT {} FROM (SELECT {} AS labels)", FormatMatch(pattern),
+                                       QuoteString(labels_)))[0][0]);
   }
 
   // An unlabeled total of at most two rows. Such sums are frequent in data, so `--total-row skip` is
   // required.
   TotalRow FindTotalOfFewRows() const {
     if (has_label_ || format_.total_row != "skip") return {};
-    if (row_count_ == 1) return HasLeadingGap() && HasOnlyZeros() ? TotalRow{1, true} : TotalRow{};
+    if (row_count_ == 1)
+      return HasLeadingGap() && HasOnlyZeros() ? TotalRow{1, true, !IsInvalidAsData()} : TotalRow{};
     const Sums sums = FindSums(fmt::format(
         "(SELECT *, FALSE AS has_label, position = {} AS is_candidate FROM {})", row_count_, rows_));
     if (!sums.has_sum) return {};
@@ -124,7 +165,7 @@ class TotalFinder {
     if (!HasLeadingGap()) return {sums.has_only_sums ? row_count_ : 0};
     // The total of one row has no rounding error.
     if (row_count_ == 2 && HasOwnNumber()) return {row_count_};
-    return {row_count_, sums.has_only_sums || IsInvalidAsData()};
+    return {row_count_, sums.has_only_sums || IsInvalidAsData(), !IsInvalidAsData()};
   }
 
   SqlRow ReadLastRow() const {
@@ -190,8 +231,8 @@ class TotalFinder {
   }
 
   // Such a row has a sum of the rows above it, and two of these: a label, no number but sums and averages,
-  // and a field to the left of the sum that it is the first to leave empty. `first_null_positions` is by
-  // column.
+  // and a field to the left of the sum that it is the first to leave empty. A weak sum, such as zero, needs
+  // all three. `first_null_positions` is by column.
   bool IsFooterTotal(uint64_t position, bool has_label,
                      const std::vector<uint64_t>& first_null_positions) const {
     const SqlRow row = QueryRows(fmt::format("FROM {} WHERE position = {}", rows_, position))[0];
@@ -206,8 +247,12 @@ class TotalFinder {
     auto sum = last_fields.find(Summary::kSum);
     if (sum == last_fields.end() && last_fields.contains(Summary::kAverage))
       sum = last_fields.find(Summary::kWeakSum);
+    const bool is_weak = sum == last_fields.end();
+    // A sum of zero is also the average.
+    if (is_weak) sum = last_fields.lower_bound(Summary::kWeakSum);
     if (sum == last_fields.end()) return false;
     const bool has_only_summaries = last_fields.begin()->first >= Summary::kConstant;
+    if (is_weak) return first_gap_field < sum->second && has_label && has_only_summaries;
     return first_gap_field < sum->second ? has_label || has_only_summaries : has_label && has_only_summaries;
   }
 
@@ -245,11 +290,14 @@ class TotalFinder {
   }
 
   // Whether the last row has a number, such as an account's, that does not follow from the other rows.
-  bool HasOwnNumber() const {
+  bool HasOwnNumber() const { return HasNumber(Summary::kNone); }
+  bool HasStrongSum() const { return HasNumber(Summary::kSum); }
+
+  bool HasNumber(Summary summary) const {
     const SqlRow row = ReadLastRow();
     return std::ranges::any_of(std::views::keys(layout_.column_fields), [&](size_t column) {
       return IsNumberType(table_.columns[column].type) && !IsNull(row[column]) &&
-             ClassifyNumber(column, row_count_) == Summary::kNone;
+             ClassifyNumber(column, row_count_) == summary;
     });
   }
 
@@ -261,23 +309,34 @@ class TotalFinder {
     // Words of the schema may complete a label, as in "Total Amount".
     std::string words = fmt::format(R"((?i)\b(\Q{}\E)", NormalizeWords(table_.name));
     std::string has_gap = "FALSE";
+    const auto format_empty_check = [&](const std::string& name) {
+      return fmt::format("count({0}) > 0 AND bool_or({0} IS NULL AND position = {1})", name, row_count_);
+    };
+    std::string has_empty_field = format_empty_check("labels");
     for (const size_t column : std::views::keys(layout_.column_fields)) {
       words += fmt::format(R"(|\Q{}\E)", NormalizeWords(table_.columns[column].name));
       has_gap += fmt::format(" OR count({0}) = {1} AND bool_or({0} IS NULL AND position = {2})",
                              GetPositionalName(column), row_count_ - 1, row_count_);
+      has_empty_field += " OR " + format_empty_check(GetPositionalName(column));
     }
     const SqlRow row = QueryRows(fmt::format(
         R"(SELECT labels IS NOT NULL, {}, {}, labels = 'ALL' OR regexp_matches(regexp_replace(regexp_replace()"
-        R"(labels, {}, ' '), {}, ' ', 'g'), '\p{{Lu}}|\S\s*\n\s*\S'), has_gap, {} FROM (SELECT any_value(labels) FILTER )"
-        R"((position = {}) AS labels, {} AS has_gap FROM {}))",
+        R"(labels, {}, ' '), {}, ' ', 'g'), '\p{{Lu}}|\S\s*\n\s*\S'), has_gap, {}, has_empty_field, )"
+        R"(regexp_matches(regexp_replace(labels, '(?m)^ *ALL *$', '', 'g'), {}), coalesce(labels, '') )"
+        R"(FROM (SELECT any_value(labels) FILTER )"
+        R"((position = {}) AS labels, {} AS has_gap, {} AS has_empty_field FROM {}))",
         FormatMatch(kCertainLabel), FormatMatch(kLikelyLabel), QuoteString(kPossibleLabel),
-        QuoteString(words + R"()s?\b)"), FormatMatch(kPossibleLabel), row_count_, has_gap, rows_))[0];
+        QuoteString(fmt::format(R"({}|{})s?\b)", kCurrencySuffix, words)), FormatMatch(kPossibleLabel),
+        QuoteString(kPossibleLabel), row_count_, has_gap, has_empty_field, rows_))[0];
     has_label_ = IsSet(row[0]);
     has_certain_label_ = IsSet(row[1]);
     has_likely_label_ = IsSet(row[2]);
     has_name_ = IsSet(row[3]);
     has_gap_ = IsSet(row[4]);
     has_possible_label_ = IsSet(row[5]);
+    has_empty_field_ = IsSet(row[6]);
+    has_label_word_ = IsSet(row[7]);
+    labels_ = std::get<std::string>(row[8]);
   }
 
   // Whether only the last row leaves the first of the table's fields empty, which usually identifies a row.
@@ -315,14 +374,18 @@ class TotalFinder {
       has_zero_sum |= IsSet(result[2]);
     }
     // Any groups of a ledger may add up to zero, so only a last row that is set apart is a total of zero.
-    const bool may_be_zero =
-        has_likely_label_ ||
-        (has_label_
-             ? has_possible_label_ &&
-                   (!has_name_ || (has_gap_ && sums.has_only_sums) || HasLabelInTypedColumn())
-             : has_gap_ && (sums.has_only_sums || (has_zero_sum && HasLeadingGap() && !HasOwnNumber())));
-    sums.has_sum |= has_zero_sum && may_be_zero;
+    sums.is_zero = !sums.has_sum;
+    sums.has_sum |= has_zero_sum && MayBeZeroTotal(sums.has_only_sums);
     return sums;
+  }
+
+  // Of the last row. Its other numbers may be a count or a constant.
+  bool MayBeZeroTotal(bool has_only_sums) const {
+    if (has_likely_label_) return true;
+    if (!has_label_) return (has_empty_field_ && has_only_sums) || (HasLeadingGap() && !HasOwnNumber());
+    if (!has_possible_label_) return false;
+    return !has_name_ || (has_gap_ && has_only_sums) || HasLabelInTypedColumn() ||
+           (has_label_word_ && (has_only_sums || !HasOwnNumber()));
   }
 
   // A report rounds each row and the total separately. The errors of n rows add up to about the root of n.
@@ -380,12 +443,15 @@ class TotalFinder {
   const uint64_t row_count_;
   const std::string rows_;
   // Of the last row.
+  std::string labels_;
   bool has_label_ = false;
   bool has_certain_label_ = false;
   bool has_likely_label_ = false;
   bool has_possible_label_ = false;
-  bool has_name_ = false;  // such as "Total Energies" or the currency ALL, or a second label
-  bool has_gap_ = false;   // it is the only row with NULL in some column
+  bool has_name_ = false;         // such as "Total Energies" or the currency ALL, or a second label
+  bool has_gap_ = false;          // it is the only row with NULL in some column
+  bool has_empty_field_ = false;  // in which another row has a value
+  bool has_label_word_ = false;   // a possible label other than the currency ALL
 };
 
 }  // namespace
@@ -397,6 +463,12 @@ void CountCsvRows(TaskDatabase& database, const TableDefinition& table, const Cs
   TotalRow total = TotalFinder(database, table, file.csv_format, reader, file.row_count).FindTotalRow();
   if (total.is_certain && file.csv_format.total_row == "skip") {
     file.has_total_row = true;
+    if (total.may_be_coincidence) {
+      file.warnings.push_back(
+          fmt::format("line {} was skipped as a total, but is also a valid row of {}; state --total-row keep "
+                      "if it is data",
+                      reader.FindLineNumber(total.number), table.name));
+    }
     CsvFormat format = file.csv_format;
     format.total_row.clear();
     total = {TotalFinder(database, table, format, reader, --file.row_count).FindTotalRow().number};

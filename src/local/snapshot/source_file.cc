@@ -106,6 +106,7 @@ CsvReader ReadWithInferredEscape(TaskDatabase& database, const TableDefinition& 
 
 std::string InspectCsvFile(TaskDatabase& database, const TableDefinition& table, SourceFile& file) {
   const CsvReader reader = ReadWithInferredEscape(database, table, file);
+  file.warnings = reader.GetWarnings();
   CountCsvRows(database, table, reader, file);
   return reader.FormatTextRows();
 }

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "local/snapshot/snapshot.h"
 #include "local/snapshot/source_csv_format.h"
@@ -32,6 +33,8 @@ struct SourceFile {
   std::map<size_t, IntegerRange> unique_ranges;
   std::string worker;      // one task may read several files with the same worker
   DateRanges date_ranges;  // read with `unique_ranges`
+  // About lines of a CSV file that have a second, unlikely reading. They omit the path.
+  std::vector<std::string> warnings;
 };
 
 struct InspectionOptions {

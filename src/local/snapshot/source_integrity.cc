@@ -11,12 +11,13 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
-#include <fstream>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "common/ascii.h"
 #include "common/error.h"
+#include "common/input_file_stream.h"
 #include "local/snapshot/table_columns.h"
 
 namespace tercet {
@@ -30,8 +31,8 @@ constexpr size_t kBufferBytes = size_t{256} << 10;
 }
 
 void ReadChunks(const std::filesystem::path& path, const ByteConsumer& consume_bytes) {
-  std::ifstream file(path, std::ios::binary);
-  if (!file.is_open()) FailSourceRead(path, {errno, std::generic_category()});
+  InputFileStream file(path);
+  if (!file.IsOpen()) FailSourceRead(path, {errno, std::generic_category()});
   std::vector<char> buffer(kBufferBytes);
   while (!file.eof()) {
     if (!file.read(buffer.data(), kBufferBytes) && !file.eof())
@@ -51,13 +52,35 @@ void ReadMembers(const std::filesystem::path& path, const Function& decompress) 
   if (!is_at_member_end) FailVerification(path, "unexpected end of file");
 }
 
+// Tapes and block devices pad a file with zeros. Other zeros may replace a member that a crash has lost.
+void CheckGzipPadding(const std::filesystem::path& path, uint64_t member_byte_count,
+                      uint64_t padding_byte_count) {
+  constexpr uint64_t kBlockBytes = 512;
+  constexpr uint64_t kEmptyMemberBytes = 20;
+  if (padding_byte_count <= kEmptyMemberBytes || padding_byte_count % kBlockBytes == 0 ||
+      (member_byte_count + padding_byte_count) % kBlockBytes == 0)
+    return;
+  throw UserError(fmt::format(
+      "{}: the compressed file ends with {} zero bytes, which may replace a lost member; export or copy it "
+      "again, or truncate it to {} bytes if they are padding",
+      path.string(), padding_byte_count, member_byte_count));
+}
+
 void ReadGzipFile(const std::filesystem::path& path, const ByteConsumer& consume_bytes) {
   constexpr int kGzipWindowBits = MAX_WBITS + 16;  // 16 selects the gzip header and trailer
   z_stream stream{};
   if (inflateInit2(&stream, kGzipWindowBits) != Z_OK) throw EnvironmentError("cannot initialize zlib");
   const std::unique_ptr<z_stream, decltype(&inflateEnd)> stream_owner(&stream, inflateEnd);
   std::vector<Bytef> output(kBufferBytes);
+  uint64_t member_byte_count = 0;  // of all complete members
+  uint64_t padding_byte_count = 0;
   ReadMembers(path, [&](std::string_view& input) {
+    if (padding_byte_count > 0 || (member_byte_count > 0 && stream.total_in == 0 && input[0] == '\0')) {
+      if (input.find_first_not_of('\0') != std::string_view::npos)
+        FailVerification(path, "data after zero bytes");
+      padding_byte_count += std::exchange(input, {}).size();
+      return true;
+    }
     stream.next_in = reinterpret_cast<const Bytef*>(input.data());
     stream.avail_in = input.size();
     stream.next_out = output.data();
@@ -68,9 +91,12 @@ void ReadGzipFile(const std::filesystem::path& path, const ByteConsumer& consume
       FailVerification(path, stream.msg != nullptr ? stream.msg : zError(result));
     input.remove_prefix(input.size() - stream.avail_in);
     consume_bytes({reinterpret_cast<const char*>(output.data()), output.size() - stream.avail_out});
-    if (result == Z_STREAM_END) inflateReset(&stream);
-    return result == Z_STREAM_END;
+    if (result != Z_STREAM_END) return false;
+    member_byte_count += stream.total_in;
+    inflateReset(&stream);
+    return true;
   });
+  CheckGzipPadding(path, member_byte_count, padding_byte_count);
 }
 
 void ReadZstdFile(const std::filesystem::path& path, const ByteConsumer& consume_bytes) {

@@ -4,12 +4,12 @@
 #include <zlib.h>
 
 #include <algorithm>
-#include <fstream>
 #include <map>
 #include <optional>
 
 #include "common/encoding.h"
 #include "common/error.h"
+#include "common/input_file_stream.h"
 #include "local/columnar/thrift_compact.h"
 #include "local/snapshot/table_columns.h"
 
@@ -111,7 +111,7 @@ void VerifyPageChecksums(TaskDatabase& database, const std::filesystem::path& pa
       "SELECT path_in_schema, if(dictionary_page_offset > 0, dictionary_page_offset, data_page_offset), "
       "num_values FROM parquet_metadata({}) WHERE num_values > 0",
       QuoteInputPath(path)));
-  std::ifstream file(path, std::ios::binary);
+  InputFileStream file(path);
   const auto file_size = static_cast<int64_t>(std::filesystem::file_size(path));
   int64_t data_end = 0;
   for (const SqlRow& chunk : chunks.rows) {
@@ -120,7 +120,7 @@ void VerifyPageChecksums(TaskDatabase& database, const std::filesystem::path& pa
       data_end = std::max(data_end, offset);
       continue;
     }
-    if (!file.is_open() || file.bad()) throw EnvironmentError("cannot read " + path.string());
+    if (!file.IsOpen() || file.bad()) throw EnvironmentError("cannot read " + path.string());
     throw UserError(fmt::format("{}: a page of column {} is corrupt; export or copy the file again",
                                 path.string(), std::get<std::string>(chunk[0])));
   }

@@ -5,13 +5,13 @@
 
 #include <algorithm>
 #include <array>
-#include <fstream>
 #include <functional>
 #include <nlohmann/json.hpp>
 #include <set>
 
 #include "common/ascii.h"
 #include "common/error.h"
+#include "common/input_file_stream.h"
 #include "local/snapshot/source_integrity.h"
 #include "local/snapshot/table_columns.h"
 
@@ -65,8 +65,8 @@ bool IsRegularFile(const fs::path& path) { return GetFileType(path) == fs::file_
 void CheckCommitMarker(const fs::path& marker,
                        const std::function<bool(const fs::path&)>& is_selected = IsRegularFile) {
   if (!marker.filename().native().starts_with("_committed_")) return;
-  std::ifstream file(marker);
-  if (!file.is_open()) FailSourceRead(marker, {errno, std::generic_category()});
+  InputFileStream file(marker);
+  if (!file.IsOpen()) FailSourceRead(marker, {errno, std::generic_category()});
   std::string text;
   if (std::getline(file, text, '\0').bad()) FailSourceRead(marker, {errno, std::generic_category()});
   const auto commit = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);

@@ -19,9 +19,10 @@ constexpr MessageType MakeWorkerMessageType(std::string_view name) {
   return {.name = name, .sender_roles = {Role::kCoordinator}};
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceFile, path, row_count, is_clusterable, csv_format,
-                                   hot_key_row_counts, version, content_hash, file_hash, partition_values,
-                                   has_total_row, unique_ranges, worker, date_ranges)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceFile, path, row_count, is_clusterable, csv_format,
+                                                hot_key_row_counts, version, content_hash, file_hash,
+                                                partition_values, has_total_row, unique_ranges, worker,
+                                                date_ranges, warnings)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InspectionOptions, original_path, reads_unique_ranges)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotRequest, table, owner, files, worker_count, base, replaced_dates,
                                    rewrites_base, domain_tables, suspects, compares_rows)
@@ -129,8 +130,10 @@ inline constexpr Method<StorageRemoval, NoBody> kRemoveStoredItems{
 // Lets other organizations read these segments, until the worker restarts.
 inline constexpr Method<std::set<std::string>, NoBody> kPublishSegments{
     MakeWorkerMessageType("worker.publish_segments")};
-// Verifies every segment, removes the corrupt ones, and notes the unreadable ones.
-inline constexpr Method<NoBody, NoBody> kScrubSegments{MakeWorkerMessageType("worker.scrub_segments")};
+// For a few seconds, verifies the segments whose IDs follow the requested one. It removes the corrupt ones,
+// and notes the unreadable ones. The response is the next request, or is empty after the last segment.
+inline constexpr Method<std::string, std::string> kScrubSegments{
+    MakeWorkerMessageType("worker.scrub_segments")};
 
 // Fills the worker's PlanCache.
 inline constexpr Method<CompileInput, NoBody> kPrecompilePlan{MakeWorkerMessageType("worker.precompile")};

@@ -4,10 +4,10 @@
 #include <spdlog/spdlog.h>
 
 #include <cerrno>
-#include <fstream>
 #include <set>
 
 #include "common/crypto.h"
+#include "common/input_file_stream.h"
 #include "common/threads.h"
 #include "local/snapshot/source_integrity.h"
 
@@ -71,8 +71,8 @@ std::vector<SourceLocation> FileUpload::UploadFiles(const std::vector<std::strin
 SourceLocation FileUpload::UploadFile(const std::string& path, size_t file_index) {
   SourceLocation location{.worker = workers_[file_index % workers_.size()], .display_name = path};
   const std::string version = GetFileVersion(path);
-  std::ifstream file(path, std::ios::binary);
-  if (!file.is_open()) FailSourceRead(path, {errno, std::generic_category()});
+  InputFileStream file(path);
+  if (!file.IsOpen()) FailSourceRead(path, {errno, std::generic_category()});
   UploadChunk chunk{upload_id_, file_index, std::filesystem::path(path).filename().string()};
   while (!file.eof()) {
     std::string bytes(kChunkBytes, '\0');

@@ -143,7 +143,10 @@ const StoredList& SnapshotReplicas::GetCachedList(const LoggedSnapshot& snapshot
 ReplicaHealth SnapshotReplicas::VerifyReplicas() {
   const std::vector<WorkerAddress> workers = context_.ListLiveWorkers();
   RunInParallel(workers.size(), [&](size_t worker) {
-    context_.CallWorker(workers[worker], kScrubSegments, nullptr, kBulkCallTimeout);
+    std::string previous_id;
+    do {
+      previous_id = context_.CallWorker(workers[worker], kScrubSegments, previous_id, kBulkCallTimeout);
+    } while (!previous_id.empty());
   });
   RepairReplicas();
   RepairReplicas();  // each pass assesses the state before its own repairs

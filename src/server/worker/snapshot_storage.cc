@@ -67,9 +67,18 @@ SnapshotStorage::SnapshotStorage(Transport& transport, WatchedCalls& watched_cal
   transport.RegisterHandler(kReadPublicSegment, [this](const Request& request) {
     return ReadPublicChunk(request.header.at("id"), request.header.at("offset"));
   });
-  ServeMethod(transport, kScrubSegments, [this](NoBody) {
-    for (const std::string& segment_id : segments_.ListSegments()) ScrubSegment(segment_id);
+  ServeMethod(transport, kScrubSegments, [this](const std::string& previous_id) {
+    constexpr std::chrono::seconds kCallDuration{5};
+    const auto deadline = std::chrono::steady_clock::now() + kCallDuration;
+    std::vector<std::string> segment_ids = segments_.ListSegments();
+    std::ranges::sort(segment_ids);
+    for (const std::string& segment_id : segment_ids) {
+      if (segment_id <= previous_id) continue;
+      ScrubSegment(segment_id);
+      if (std::chrono::steady_clock::now() > deadline) return segment_id;
+    }
     GetSystemFileSystem().Sync(state_directory_ / "segments");
+    return std::string();
   });
   scrub_thread_ = std::jthread([this, scrub_interval](const std::stop_token& stop_token) {
     ScrubSegments(scrub_interval, stop_token);

@@ -641,5 +641,162 @@ TEST(CsvConversionTest, SkipsAPeriodInATitle) {
     EXPECT_THAT(ReadCsv(columns, row + rows), HasSubstr("looks like a row")) << row;
 }
 
+// SourceFile::warnings, one per line.
+std::string ReadWarnings(const std::string& columns, const std::string& content,
+                         const CsvFormat& format = {}) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.GetPath() / "t.csv";
+  WriteFileAtomically(path, content);
+  const TableDefinition table = ParseSchema(fmt::format("CREATE TABLE t ({})", columns)).at("t");
+  std::string text;
+  for (const std::string& warning : InspectSourceFile(table, path, format).warnings) text += warning + "\n";
+  return text;
+}
+
+TEST(CsvConversionTest, FindsAZeroTotalWhateverTheOtherRowsLeaveEmpty) {
+  const std::string columns = "name VARCHAR, memo VARCHAR, year INTEGER, amount INTEGER";
+  const std::string ledger = "name,memo,year,amount\na,,2026,5\n,x,2026,-5\nb,y,,7\nc,z,2026,-7\n";
+  for (const char* total :
+       {"Report Total,,,0\n", "Report Total,EUR,2026,0\n", "All Accounts,,,0\n", ",,,0\n"})
+    EXPECT_THAT(ReadCsv(columns, ledger + total), HasSubstr("line 6 looks like a total")) << total;
+  EXPECT_THAT(ReadCsv(columns, ledger + "Total Energies,,,0\n", {.total_row = "skip"}),
+              HasSubstr("remove it"));
+  for (const char* row : {"Total Energies,,2027,0\n", "ALL,,,0\n", "d,,,0\n", ",,2027,0\n"})
+    EXPECT_EQ(std::ranges::count(ReadCsv(columns, ledger + row, {.total_row = "skip"}), '\n'), 5) << row;
+  const std::string rows = "name,memo,amount\na,x,5\nb,x,-5\nc,x,7\nd,x,-7\n";
+  EXPECT_THAT(ReadCsv("amount INTEGER", rows + ",,0\n"), HasSubstr("line 6 looks like a total"));
+  EXPECT_THAT(ReadCsv("name VARCHAR, memo VARCHAR, amount INTEGER", rows + "Report Total,,0\nEnd,,\n"),
+              HasSubstr("line 6 looks like a total"));
+}
+
+TEST(CsvConversionTest, WarnsOfASkippedTotalThatMayBeACoincidence) {
+  const auto read_warnings = [](const std::string& rows) {
+    return ReadWarnings("id INTEGER, name VARCHAR, amount INTEGER", "id,name,amount\n" + rows,
+                        {.total_row = "skip"});
+  };
+  for (const char* rows : {",,0\n", "1,a,5\n,,5\n", "1,a,5\n2,b,7\n,Total Energies,12\n"})
+    EXPECT_THAT(read_warnings(rows), HasSubstr("was skipped as a total")) << rows;
+  for (const char* rows : {"1,a,5\n,Grand Total,5\n", "1,a,5\n2,b,7\n3,c,8\n,,20\n"})
+    EXPECT_EQ(read_warnings(rows), "") << rows;
+}
+
+TEST(CsvConversionTest, RefusesAPeriodAboveTheHeaderIfRowsHaveItsLabel) {
+  const std::string columns = "a VARCHAR, n INTEGER, b VARCHAR";
+  EXPECT_THAT(ReadCsv(columns, "Year,2025,\na,n,b\nYear,2026,y\n"), HasSubstr("line 1 looks like a row"));
+  EXPECT_THAT(ReadCsv("a VARCHAR, d DATE", "Date,2025-01-01\na,d\nDate,2025-01-02\n"),
+              HasSubstr("line 1 looks like a row"));
+  EXPECT_THAT(ReadWarnings(columns, "Year,2025,\na,n,b\nx,1,y\n"),
+              HasSubstr("line 1 was skipped as a title"));
+  EXPECT_EQ(ReadWarnings(columns, "Loan report,,\nAcme,,\na,n,b\nx,1,y\n"), "");
+}
+
+TEST(CsvConversionTest, ComparesALineAboveTheHeaderWithTheRows) {
+  const std::string columns = "name VARCHAR, amount INTEGER";
+  const std::string rows = "name,amount\nBo,5\nCy Lee,6\n";
+  for (const char* lines : {"Ann,\n", "Ann Li,\nDi,\n"})
+    EXPECT_THAT(ReadCsv(columns, lines + rows), HasSubstr("line 1 looks like a row")) << lines;
+  for (const char* title : {"Loans\n", "Loans,\n,\n", "Loan report,\n", "Amounts,\n", "Loans 2026,\n",
+                            "Loans by customer,\nAcme,\n"})
+    EXPECT_EQ(ReadCsv(columns, title + rows), "Bo|5\nCy Lee|6\n") << title;
+  const std::string wide_columns = "a VARCHAR, n INTEGER, b VARCHAR, c VARCHAR";
+  EXPECT_EQ(ReadCsv(wide_columns, "Branch,12,,\na,n,b,c\nL1,5,x,y\n"), "L1|5|x|y\n");
+  for (const char* row : {"Bo,5,x,y\n", "L1,5,,y\n", ""})
+    EXPECT_THAT(ReadCsv(wide_columns, std::string("Ann,12,,\na,n,b,c\n") + row),
+                HasSubstr("looks like a row"))
+        << row;
+}
+
+TEST(CsvConversionTest, SkipsTheStatedTitleLines) {
+  const std::string columns = "name VARCHAR, amount INTEGER";
+  const std::string rows = "name,amount\nBo,5\n";
+  for (const char* title : {"Acme,\n", "\nBranch,12\nYear,2026\n", "amount\n100\n200\n"}) {
+    const uint64_t line_count = std::ranges::count(std::string_view(title), '\n');
+    const CsvFormat format{.title_line_count = line_count};
+    EXPECT_THAT(ReadCsv(columns, title + rows),
+                HasSubstr(fmt::format("state --title-lines {} ", line_count)));
+    EXPECT_EQ(ReadCsv(columns, title + rows, format), "Bo|5\n");
+    EXPECT_EQ(ReadWarnings(columns, title + rows, format), "");
+    EXPECT_THAT(ReadCsv(columns, title + ("Ann,7\n" + rows), format), HasSubstr("looks like a row"));
+    EXPECT_EQ(ReadCsv(columns, rows, format), "Bo|5\n");
+  }
+}
+
+TEST(CsvConversionTest, RefusesQuotesAroundValuesThatContinueTheirColumns) {
+  for (const auto& [columns, content] : std::vector<std::pair<std::string, std::string>>{
+           {kColumns, "id,name\n8,\"Big\n9,pipe 12\"\n10,x\n"},
+           {kColumns, "id,name\r\n10,\"Lee, Ann\"\r\n20,x\r\n25,y\r\n30,\"Big\r\n40,pipe\"\r\n"},
+           {"id VARCHAR, name VARCHAR, n INTEGER", "id;name;n\nL1;\"Big;5\nL2;pipe\";7\nL3;x;1\n"},
+           {"name VARCHAR, amount DOUBLE", "name,amount\n\"Big,-5.25\npipe 12\",17.50\nx,1\n"},
+           {"day DATE, name VARCHAR", "day,name\n2026-01-02,\"Big\n2026-01-02,pipe\"\n"}}) {
+    EXPECT_THAT(ReadCsv(columns, content), HasSubstr("encloses further rows")) << content;
+    EXPECT_EQ(ReadWarnings(columns, content, {.escape = "\""}), "") << content;
+  }
+  for (const char* rows : {"1,\"Via Roma\n00184,Roma\"\n2,x\n", "1,x\n2,\"Via Roma\n20121,Milano\"\n"})
+    EXPECT_THAT(ReadWarnings(kColumns, std::string("id,name\n") + rows), HasSubstr("read as one value"))
+        << rows;
+  for (const char* last_row : {"3,\"a\nb\"\n", "3,\"5\"\" pipe\"\n"})
+    EXPECT_EQ(ReadWarnings(kColumns, std::string("id,name\n1,\"Steps\n2,mix\"\n") + last_row), "")
+        << last_row;
+}
+
+TEST(CsvConversionTest, NeverRemovesALeadingCharacterOfAValueSilently) {
+  const std::string columns = "a VARCHAR, b INTEGER";
+  EXPECT_THAT(ReadCsv(columns, "a,b\nx,1\n\uFEFFy,2\n"), HasSubstr("line 3 starts with U+FEFF"));
+  EXPECT_THAT(ReadCsv(columns, "x,1\n\uFEFFy,2\n", {.has_no_header = true}),
+              HasSubstr("line 2 starts with U+FEFF"));
+  EXPECT_THAT(ReadWarnings(columns, "\uFEFFa,b\nx,1\n\uFEFFy,2\n"), HasSubstr("line 3 was removed"));
+  EXPECT_EQ(ReadWarnings(columns, "\uFEFFx,1\n", {.has_no_header = true}), "");
+  EXPECT_EQ(ReadCsv(columns, "a,b\n\"\uFEFFx\",1\n\uFEFF\"y\",2\n"), "\uFEFFx|1\ny|2\n");
+  EXPECT_EQ(ReadCsv(columns, "b,a\n\uFEFF1,\uFEFFx\n"), "\uFEFFx|1\n");
+}
+
+TEST(CsvConversionTest, AcceptsATrailingSeparatorAfterCodesInManyRows) {
+  const std::string columns = kColumns + ", state VARCHAR";
+  const CsvFormat format{.has_no_header = true};
+  std::string rows;
+  for (int row = 0; row < 100; ++row) rows += fmt::format("{},{},OPEN,\n", row, row % 2 == 0 ? "EUR" : "USD");
+  EXPECT_THAT(ReadCsv(columns, rows, format), ::testing::EndsWith("99|USD|OPEN\n"));
+  EXPECT_THAT(ReadWarnings(columns, rows, format), HasSubstr("surplus field of each row was ignored"));
+  for (const std::string& content : {rows + "100,SMITH,ANN,\n", std::string("1,LEE,ANN,\n2,LI,BO,\n")})
+    EXPECT_THAT(ReadCsv(columns, content, format), HasSubstr("state --escape"));
+  EXPECT_THAT(ReadWarnings("a VARCHAR, b INTEGER", "a,b\nMain St,12,\nElm St,7,\n"),
+              HasSubstr("may have shifted"));
+}
+
+TEST(CsvConversionTest, AcceptsATrailingSeparatorBelowAHeaderOnRequest) {
+  const std::string columns = "a VARCHAR, b VARCHAR";
+  EXPECT_THAT(ReadCsv(columns, "a,b\nAnn,Oslo,\n"), HasSubstr("state --escape"));
+  EXPECT_EQ(ReadCsv(columns, "a,b\nAnn,Oslo,\n", {.escape = "\""}), "Ann|Oslo\n");
+  EXPECT_EQ(ReadCsv(columns, "a\tb\nAnn\tOslo\t\n"), "Ann|Oslo\n");
+  EXPECT_THAT(ReadCsv(columns, "a,b\nLee,Ann,\nBo,Oslo\n", {.escape = "\""}), HasSubstr("has 3 fields"));
+}
+
+TEST(CsvConversionTest, FindsAnExactSumUnderAnyLabel) {
+  const std::string columns = "name VARCHAR, amount DECIMAL(9,2), n INTEGER, day DATE";
+  std::string rows = "name,amount,n,day\n";
+  for (int row = 1; row <= 10; ++row) rows += fmt::format("A{0},{0}.25,{0}00,2026-01-05\n", row);
+  const std::string expected = ReadCsv(columns, rows);
+  for (const char* total : {"TRAILER,57.50,10,\n", "\u5408\u8A08,57.50,,\n", "Razem,57.50,,2026-01-05\n",
+                            "Total Exposure,57.50,10,2026-01-05\n"}) {
+    EXPECT_THAT(ReadCsv(columns, rows + total), HasSubstr("state --total-row skip")) << total;
+    EXPECT_EQ(ReadCsv(columns, rows + total, {.total_row = "skip"}), expected) << total;
+  }
+  EXPECT_THAT(ReadCsv(columns, rows + "Overall,57.50,7,\n"), HasSubstr("remove it"));
+  const std::string posting = "Bank,57.50,10,2026-01-05\n";
+  EXPECT_THAT(ReadCsv(columns, rows + posting), HasSubstr("\nBank|57.50"));
+  EXPECT_THAT(ReadCsv(columns, rows + posting, {.total_row = "skip"}), HasSubstr("remove it"));
+}
+
+TEST(CsvConversionTest, SkipsATotalOfFewRowsWhoseLabelHasTwoWords) {
+  const auto read_rows = [](const std::string& rows) {
+    return ReadCsv("name VARCHAR, amount INTEGER", "name,amount\n" + rows, {.total_row = "skip"});
+  };
+  for (const char* label : {"Total (SEK)", "Total EUR", "Total Exposure"})
+    EXPECT_EQ(read_rows(fmt::format("a,5\nb,7\n{},12\n", label)), "a|5\nb|7\n") << label;
+  for (const char* label : {"Total (SEK)", "Report Total"})
+    EXPECT_EQ(read_rows(fmt::format("a,5\nb,-5\n{},0\n", label)), "a|5\nb|-5\n") << label;
+  EXPECT_THAT(read_rows("a,5\nb,-5\nTotal Energies,0\n"), HasSubstr("remove it"));
+}
+
 }  // namespace
 }  // namespace tercet

@@ -83,6 +83,25 @@ TEST_P(CompressedSourceTest, RefusesAWrongChecksumAndTrailingBytes) {
   ExpectRefusal(member + "123456\n");
 }
 
+TEST_P(CompressedSourceTest, IgnoresOnlyThePaddingOfAGzipFile) {
+  const std::string members = CompressMember("id\n" + FormatRows(30)) + CompressMember(FormatRows(20));
+  const size_t block_rest = 512 - members.size() % 512;
+  for (const size_t byte_count : {size_t{1}, size_t{8}, size_t{1} << 20, block_rest + 512}) {
+    const std::string bytes = members + std::string(byte_count, '\0');
+    if (GetParam() == "gz") {
+      EXPECT_EQ(CountRows(bytes), 50) << byte_count;
+    } else {
+      ExpectRefusal(bytes);
+    }
+    ExpectRefusal(bytes + members);
+  }
+  ExpectRefusal(std::string(512, '\0'));
+  ExpectRefusal(members.substr(0, members.size() - 10) + std::string(512, '\0'));
+  EXPECT_THAT(
+      [&] { CountRows(members + std::string(block_rest + 101, '\0')); },
+      ThrowsMessage<UserError>(HasSubstr(GetParam() == "gz" ? "may replace a lost member" : "corrupt")));
+}
+
 INSTANTIATE_TEST_SUITE_P(Formats, CompressedSourceTest, testing::Values("gz", "ZST"));
 
 TEST(ZstdWindowTest, NamesTheRemedyForAWindowOf256Mib) {

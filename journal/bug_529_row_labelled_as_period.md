@@ -1,0 +1,8 @@
+# Bug 529: a row such as `Year,2025,` above a CSV header was skipped silently
+
+- **Found by** an independent test of the fix of bug 491, by a model.
+- **Symptom.** The row was not stored.
+- **Cause.** A label of a date, year or period made a line a title, whatever the rows below it.
+- **Fix.** The line is refused if one of the first 1,000 rows starts with the same label. Otherwise it is skipped with a warning, if it is a valid row (bug 331).
+- **Tests.** `CsvConversionTest.RefusesAPeriodAboveTheHeaderIfRowsHaveItsLabel`.
+- **Cost.** Such a title gives a warning until `--title-lines` is stated.
