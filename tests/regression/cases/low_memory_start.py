@@ -4,6 +4,7 @@ import resource
 import subprocess
 from functools import partial
 
+from any_value_after_top_rows import EXAMPLE_DIRECTORY
 from disk_faults import ONE_OWNER, SCHEMA, TOTAL_SQL, select_amounts
 from support import EXIT_UNAVAILABLE, Federation, check_condition, check_rows, wait_until
 
@@ -56,6 +57,12 @@ def case_coordinator_start(federation: Federation) -> None:
 
 def case_command_without_memory(federation: Federation) -> None:
     """A command exits with 3 if DuckDB cannot allocate the memory to parse the schema."""
-    federation.start_nodes(SCHEMA, ONE_OWNER)
-    result = federation.run_command("status", command_prefix=["prlimit", f"--data={STACK_BYTES}"])
+    arguments = [
+        "explain",
+        federation.write_query("SELECT 1"),
+        "--federation",
+        EXAMPLE_DIRECTORY / "strict.toml",
+    ]
+    arguments += ["--manifests", EXAMPLE_DIRECTORY / "manifests.json"]
+    result = federation.run_command(*arguments, command_prefix=["prlimit", f"--data={STACK_BYTES}"])
     check_condition(result.exit_code == EXIT_UNAVAILABLE, "exit code 3", result)
