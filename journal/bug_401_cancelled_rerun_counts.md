@@ -1,9 +1,11 @@
-# Bug 401: a query that is cancelled during its rerun counts as an answer (open)
+# Bug 401: a query that was cancelled during its rerun counted as an answer
 
 - **Found by** an independent test of command histories under faults, by a model.
-- **Symptom.** After the recipient corrects its table, the owners must consent to a second answer, although none was released.
-- **Cause.** The original's output is committed, and the log cannot see that it only reports an overflow.
-- **Fix.** None. The owners repeat `approve`.
-- **Rejected.** Counting the rerun's outcome would let a recipient erase an answer that it has opened, by logging a rerun and cancelling it. The parties would first have to open and log the overflow bit. Neither was built.
-- **Tests.** `cancelled_rerun.*`, expected to fail.
-- **Cost.** None.
+- **Symptom.** After the recipient corrected its table, the owners had to consent to a second answer, although none was released.
+- **Cause.** The original's output is committed, and the log could not see that it only reports an overflow.
+- **Fix.** Before the rerun, a computing party other than the recipient opens the output's overflow bit with its next party, and logs an `overflow_confirmation`. With that record, the rerun's outcome
+  decides whether the query counts. Logs without it replay as before.
+- **Rejected.** Trusting the recipient's rerun: it could erase an answer that it has opened, by logging a rerun and cancelling it.
+- **Tests.** `cancelled_rerun.*`, `ReceiptTest.ACancelledRerunErasesAnAnswerOnlyAfterAPartysConfirmation`, `ReceiptTest.AConfirmedOverflowCountsWhileItsRerunCanAnswer`.
+- **Cost.** Two calls and one log entry per overflowed query. A recipient that cancels each rerun learns, without a new consent, whether its next inputs overflow too. Each overflow is public, and the
+  first run without one counts.

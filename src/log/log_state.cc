@@ -70,11 +70,9 @@ SnapshotVersions SelectPrivateInputs(const LogState& state, const BatchRecord& b
 }
 
 // Adds those of `runs` that have an answer or may yet get one.
-void MergeRuns(const std::vector<QueryRun>& runs, std::vector<QueryRun>& merged) {
-  std::ranges::copy_if(runs, std::back_inserter(merged), [](const QueryRun& run) {
-    const QueryOutcome::Kind kind = run.batch->outcomes[run.query].kind;
-    return kind == QueryOutcome::Kind::kPending || kind == QueryOutcome::Kind::kCommitted;
-  });
+void MergeRuns(const LogState& state, const std::vector<QueryRun>& runs, std::vector<QueryRun>& merged) {
+  std::ranges::copy_if(runs, std::back_inserter(merged),
+                       [&](const QueryRun& run) { return CountsAsAnswer(state, *run.batch, run.query); });
   std::ranges::stable_sort(merged, {}, [](const QueryRun& run) { return run.batch->log_index; });
 }
 
@@ -300,7 +298,8 @@ void LogState::ApplyRecord(const LogEntry& entry, BatchRecord record) {
                     .submitter = author,
                     .unix_time = entry.unix_time,
                     .storage_key = std::to_string(entry.position.index),
-                    .original_id = record.rerun_of};
+                    .original_id = record.rerun_of,
+                    .queue_index = entry.position.index};
   for (size_t query = 0; query < record.queries.size(); ++query)
     batch.outcomes.push_back(AdmitQuery(entry, record, query));
   if (format_ >= 3 && record.rerun_of.empty()) CheckOneBindingPerApproval(*this, record);
@@ -410,6 +409,30 @@ void LogState::ApplyRecord(const LogEntry& entry, const ReceiptRecord& record) {
     throw UserError(fmt::format("only the recipient of batch {} logs a receipt", record.batch_id));
   batch.outcomes[record.query].is_received = true;
   UpdateUnfinishedBatches(entry, batch);
+}
+
+void LogState::ApplyRecord(const LogEntry& entry, const OverflowConfirmationRecord& record) {
+  LoggedBatch& batch = GetBatch(record.batch_id);
+  CheckQueryIndex(batch, record.query);
+  const std::string& author = entry.statement.author;
+  if (std::ranges::count(parties_, author) == 0 || author == batch.record->recipient)
+    throw UserError("only a computing party other than the recipient confirms an overflow");
+  QueryOutcome& outcome = batch.outcomes[record.query];
+  if (outcome.kind != QueryOutcome::Kind::kCommitted)
+    throw UserError(
+        fmt::format("query {} of batch {} has no committed output", record.query, record.batch_id));
+  outcome.is_overflow_confirmed = true;
+}
+
+void LogState::ApplyRecord(const LogEntry& entry, const SuspensionRecord& record) {
+  if (entry.statement.author != parties_[0])
+    throw UserError(fmt::format("only {} suspends batches", parties_[0]));
+  for (const std::string& batch_id : unfinished_batch_ids_) {
+    std::optional<Suspension> suspension;
+    if (record.suspensions.contains(batch_id)) suspension = record.suspensions.at(batch_id);
+    LoggedBatch& batch = GetBatch(batch_id);
+    if (std::exchange(batch.suspension, suspension) != suspension) batch.queue_index = entry.position.index;
+  }
 }
 
 void LogState::ApplyRecord(const LogEntry& entry, const PolicyRecord& record) {
@@ -626,7 +649,7 @@ std::vector<QueryRun> LogState::ListRuns(const Approval& approval, const BatchRe
   for (const std::string& query_id : approval.query.ListIds()) {
     const auto histories = runs_.find({query_id, batch.recipient});
     if (histories != runs_.end() && histories->second.contains(inputs))
-      MergeRuns(histories->second.at(inputs), runs);
+      MergeRuns(*this, histories->second.at(inputs), runs);
   }
   return runs;
 }
@@ -636,7 +659,7 @@ RunHistories LogState::ListRunHistories(const ApprovedQuery& query, const std::s
   for (const std::string& query_id : query.ListIds()) {
     const auto histories = runs_.find({query_id, recipient});
     if (histories == runs_.end()) continue;
-    for (const auto& [inputs, runs] : histories->second) MergeRuns(runs, merged[inputs]);
+    for (const auto& [inputs, runs] : histories->second) MergeRuns(*this, runs, merged[inputs]);
   }
   std::erase_if(merged, [](const auto& history) { return history.second.empty(); });
   return merged;

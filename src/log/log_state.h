@@ -41,9 +41,10 @@ struct QueryOutcome {
   std::string message;  // why there is no answer
   // The latest output that each party has confirmed. Three equal attempt IDs commit it.
   std::array<StoredOutput, 3> outputs;
-  int64_t confirmation_time = 0;  // the Unix time of the latest confirmation; 0 without any
-  std::string late_canceller;     // who cancelled the query after its commit, which ends only a rerun
-  bool is_received = false;       // the recipient has logged a receipt or a rerun of the output
+  int64_t confirmation_time = 0;       // the Unix time of the latest confirmation; 0 without any
+  std::string late_canceller;          // who cancelled the query after its commit, which ends only a rerun
+  bool is_received = false;            // the recipient has logged a receipt or a rerun of the output
+  bool is_overflow_confirmed = false;  // by an OverflowConfirmationRecord
 
   const std::string& GetAttemptId() const { return outputs[0].attempt_id; }  // requires kCommitted
 };
@@ -63,6 +64,8 @@ struct LoggedBatch {
   std::set<std::string> alias_holders;  // the authors of its BatchAliasRecords
   std::string original_id;              // of a rerun
   std::vector<std::string> rerun_ids;   // of an original, in the log's order
+  std::optional<Suspension> suspension;
+  uint64_t queue_index = 0;  // of the entry that accepted it, or that last changed `suspension`
 
   // Whether `organization` has used the ID for this batch, and so cannot use it for another.
   bool IsNamedBy(const std::string& organization) const {
@@ -187,6 +190,8 @@ class LogState {
   void ApplyRecord(const LogEntry& entry, const TerminationRecord& record);
   void ApplyRecord(const LogEntry& entry, const OverflowRecord& record);
   void ApplyRecord(const LogEntry& entry, const ReceiptRecord& record);
+  void ApplyRecord(const LogEntry& entry, const OverflowConfirmationRecord& record);
+  void ApplyRecord(const LogEntry& entry, const SuspensionRecord& record);
   void ApplyRecord(const LogEntry& entry, const PolicyRecord& record);
   void ApplyRecord(const LogEntry& entry, const CarryOverRecord& record);
   void ApplyRecord(const LogEntry& entry, const DepartureRecord& record) {

@@ -55,6 +55,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputRecord, batch_id, outputs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TerminationRecord, batch_id, queries, failure)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OverflowRecord, batch_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReceiptRecord, batch_id, query)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OverflowConfirmationRecord, batch_id, query)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Suspension, awaited_organization, is_probe)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SuspensionRecord, suspensions)
 
 // `former_addresses` is omitted if empty, since the ID of a policy change covers this text.
 inline void to_json(nlohmann::json& json, const Organization& organization) {

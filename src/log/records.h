@@ -215,6 +215,29 @@ struct ReceiptRecord {
   size_t query = 0;
 };
 
+// The author, a computing party other than the recipient, has opened the overflow bit of the committed output
+// of `query`, and found it set. That output therefore has no rows.
+struct OverflowConfirmationRecord {
+  std::string batch_id;
+  size_t query = 0;
+};
+
+// A suspended batch holds no slot and no checkpoints (server/coordinator/batch_suspension.h).
+struct Suspension {
+  std::string awaited_organization;
+  // The batch stays loaded at that organization and at the first computing party, which thus detects the
+  // recovery.
+  bool is_probe = false;
+
+  bool operator==(const Suspension&) const = default;
+};
+using Suspensions = std::map<std::string, Suspension>;  // by batch ID
+
+// From the first computing party: all suspended batches. It resumes the others.
+struct SuspensionRecord {
+  Suspensions suspensions;
+};
+
 // The author's vote for a change of the policy. It replaces the author's open vote.
 struct PolicyRecord {
   std::string change_id;  // empty: for no change
@@ -269,10 +292,10 @@ struct SizeRecord {
   uint64_t base_index = 0;
 };
 
-using Record =
-    std::variant<SnapshotRecord, DropRecord, ApprovalRecord, RevocationRecord, BatchRecord, OutputRecord,
-                 TerminationRecord, OverflowRecord, DeliveryRecord, CompactionRecord, PolicyRecord,
-                 CarryOverRecord, PurgeRecord, SizeRecord, BatchAliasRecord, DepartureRecord, ReceiptRecord>;
+using Record = std::variant<SnapshotRecord, DropRecord, ApprovalRecord, RevocationRecord, BatchRecord,
+                            OutputRecord, TerminationRecord, OverflowRecord, DeliveryRecord, CompactionRecord,
+                            PolicyRecord, CarryOverRecord, PurgeRecord, SizeRecord, BatchAliasRecord,
+                            DepartureRecord, ReceiptRecord, OverflowConfirmationRecord, SuspensionRecord>;
 
 // Versioned JSON text with a fresh nonce, so that two equal records are distinct statements.
 std::string SerializeRecord(const Record& record);

@@ -29,6 +29,13 @@ const LoggedBatch& GetLastAttempt(const LogState& state, const LoggedBatch& orig
   return state.GetBatches().at(original.record->batch_id);
 }
 
+bool CountsAsAnswer(const LogState& state, const LoggedBatch& original, size_t query) {
+  const LoggedBatch& attempt =
+      original.outcomes[query].is_overflow_confirmed ? GetLastAttempt(state, original, query) : original;
+  const QueryOutcome::Kind kind = attempt.outcomes[query].kind;
+  return kind == QueryOutcome::Kind::kPending || kind == QueryOutcome::Kind::kCommitted;
+}
+
 bool CanRerunUnderReplacedPolicy(const LogState& state, const std::string& original_id,
                                  const std::string& policy_hash) {
   if (!state.GetUnreceivedBatchIds().contains(original_id)) return false;

@@ -19,6 +19,11 @@ inline constexpr std::string_view kRerunIdPrefix = "rerun-of-entry-";
 // The attempt of `original` that holds the outcome of `query`.
 const LoggedBatch& GetLastAttempt(const LogState& state, const LoggedBatch& original, size_t query);
 
+// Whether `query` of `original` has an answer, or may yet get one. The recipient's rerun alone does not show
+// that the committed output has no rows, so the rerun's outcome counts only after a party's confirmation
+// (I7).
+bool CountsAsAnswer(const LogState& state, const LoggedBatch& original, size_t query);
+
 // Whether the batch `original_id` may run again under `policy_hash` although that is replaced: it is the
 // batch's own policy, and every organization is still waiting under it for the recipient's receipts.
 bool CanRerunUnderReplacedPolicy(const LogState& state, const std::string& original_id,

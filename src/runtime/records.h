@@ -197,8 +197,9 @@ struct Participation {
 
 struct BatchReport {
   std::string plan_hash;
-  bool is_ready = false;   // every live worker, and at least one, has reported its checkpoints
-  bool is_broken = false;  // an InternalError prevents loading the batch
+  bool is_ready = false;    // every live worker, and at least one, has reported its checkpoints
+  bool is_broken = false;   // an InternalError prevents loading the batch
+  bool is_blocked = false;  // a public fault keeps the organization from supplying further inputs
   // The outstanding tasks whose inputs this organization can supply (kOffered), or never will (kBroken).
   TaskMap<Participation> supplies;
   std::map<TaskIndex, Participation> runs;
@@ -208,8 +209,8 @@ struct BatchReport {
 
   using Self = BatchReport;
   static constexpr auto kFields =
-      std::tuple(&Self::plan_hash, &Self::is_ready, &Self::is_broken, &Self::supplies, &Self::runs,
-                 &Self::checkpoints, &Self::waiting_for, &Self::settings);
+      std::tuple(&Self::plan_hash, &Self::is_ready, &Self::is_broken, &Self::is_blocked, &Self::supplies,
+                 &Self::runs, &Self::checkpoints, &Self::waiting_for, &Self::settings);
   bool operator==(const BatchReport&) const = default;
 };
 

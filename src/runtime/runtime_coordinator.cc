@@ -44,11 +44,11 @@ class RuntimeCoordinator::Implementation {
       scheduling_time_ = std::max(*scheduling_time_, start_time_ + options_.timeouts.recovery_delay);
   }
 
-  void StartBatch(BatchSpec spec, std::shared_ptr<const BatchPlan> plan) {
+  void StartBatch(BatchSpec spec, std::shared_ptr<const BatchPlan> plan, bool is_suspended) {
     auto graph = std::make_shared<const TaskGraph>(std::move(plan), federation_.computing_parties,
                                                    federation_.network);
     const auto lock = LockForChange();
-    if (leader_) leader_->AddBatch(spec.batch_id, graph);
+    if (leader_) leader_->AddBatch(spec.batch_id, graph, is_suspended);
     party_links_.AddBatch(spec.batch_id, graph);
     batches_.AddBatch(std::move(spec), std::move(graph));
   }
@@ -74,6 +74,7 @@ class RuntimeCoordinator::Implementation {
     }
     if (progress)
       progress->local_run_count = workers_.CountLocalRuns(GetBatchJobId(batch_id), GetHeartbeatCutoff());
+    if (progress && leader_) leader_->FillProgress(batch_id, *progress);
     return progress;
   }
 
@@ -202,8 +203,9 @@ RuntimeCoordinator::~RuntimeCoordinator() = default;
 
 void RuntimeCoordinator::BeginScheduling() { implementation_->BeginScheduling(); }
 
-void RuntimeCoordinator::StartBatch(BatchSpec spec, std::shared_ptr<const BatchPlan> plan) {
-  implementation_->StartBatch(std::move(spec), std::move(plan));
+void RuntimeCoordinator::StartBatch(BatchSpec spec, std::shared_ptr<const BatchPlan> plan,
+                                    bool is_suspended) {
+  implementation_->StartBatch(std::move(spec), std::move(plan), is_suspended);
 }
 
 void RuntimeCoordinator::FinishQuery(const std::string& batch_id, size_t query) {

@@ -68,6 +68,10 @@ struct BatchProgress {
   // Indexes in the plan of the queries that depend on a segment which no live worker of this organization
   // has.
   std::set<size_t> queries_without_segments;
+  // Known only at the leader: the organizations that a public fault keeps from supplying needed inputs. For a
+  // suspended batch, also those that have not loaded it yet.
+  std::set<std::string> unavailable_suppliers;
+  bool has_checkpoints = false;  // likewise: a computing party holds the shares of a task
 };
 
 struct RuntimeCoordinatorOptions {
@@ -106,8 +110,9 @@ class RuntimeCoordinator {
   void BeginScheduling();
 
   // Starts or resumes a batch, and returns at once. Every organization calls it; one without a part in the
-  // plan does nothing. `plan` is this process's CompileBatch of `spec`. Idempotent.
-  void StartBatch(BatchSpec spec, std::shared_ptr<const BatchPlan> plan);
+  // plan does nothing. `plan` is this process's CompileBatch of `spec`. Idempotent. A batch that
+  // `is_suspended` runs only local tasks, and loses its checkpoints.
+  void StartBatch(BatchSpec spec, std::shared_ptr<const BatchPlan> plan, bool is_suspended = false);
   // The query has a committed outcome, cancellation included. Tasks that only it needs stop. Idempotent.
   void FinishQuery(const std::string& batch_id, size_t query);
   // Stops the batch's tasks in this organization and deletes its files. Idempotent.

@@ -100,6 +100,39 @@ class ReceiptTest : public BatchIdentityTest {
   }
 };
 
+TEST_F(BatchIdentityTest, OnlyTheFirstPartySuspendsAndResumesBatches) {
+  ApplyRecord("office", MakeBatch("night"));
+  const SuspensionRecord record{{{"night", {"bank1", true}}}};
+  EXPECT_THAT(ApplyRecord(kLogParties[1], record), HasSubstr("suspends batches"));
+  EXPECT_EQ(ApplyRecord(kLogParties[0], record), kApplied);
+  EXPECT_EQ(GetBatch("night").suspension, record.suspensions.at("night"));
+  EXPECT_EQ(ApplyRecord(kLogParties[0], SuspensionRecord{}), kApplied);
+  EXPECT_EQ(GetBatch("night").suspension, std::nullopt);
+  EXPECT_EQ(GetBatch("night").queue_index, state_.GetIndex());
+}
+
+TEST_F(ReceiptTest, ACancelledRerunErasesAnAnswerOnlyAfterAPartysConfirmation) {
+  ASSERT_EQ(ApplyRecord("office", MakeRerun()), kApplied);
+  ASSERT_EQ(ApplyRecord("office", TerminationRecord{"night", {0, 1}}), kApplied);
+  for (const char* author : {"office", "outsider"})
+    EXPECT_THAT(ApplyRecord(author, OverflowConfirmationRecord{"night", 0}),
+                HasSubstr("only a computing party"));
+  EXPECT_TRUE(CountsAsAnswer(state_, GetBatch("night"), 0));
+  EXPECT_EQ(ApplyRecord(kLogParties[1], OverflowConfirmationRecord{"night", 0}), kApplied);
+  EXPECT_FALSE(CountsAsAnswer(state_, GetBatch("night"), 0));
+  EXPECT_TRUE(CountsAsAnswer(state_, GetBatch("night"), 1));
+}
+
+TEST_F(ReceiptTest, AConfirmedOverflowCountsWhileItsRerunCanAnswer) {
+  ASSERT_EQ(ApplyRecord(kLogParties[1], OverflowConfirmationRecord{"night", 0}), kApplied);
+  EXPECT_TRUE(CountsAsAnswer(state_, GetBatch("night"), 0));
+  ASSERT_EQ(ApplyRecord("office", MakeRerun()), kApplied);
+  EXPECT_TRUE(CountsAsAnswer(state_, GetBatch("night"), 0));
+  CommitOutputs("rerun-of-entry-3");
+  ApplyRecord("office", TerminationRecord{"night", {0}});
+  EXPECT_TRUE(CountsAsAnswer(state_, GetBatch("night"), 0));
+}
+
 TEST_F(ReceiptTest, PruningWaitsForTheRecipientsLastReceipt) {
   const DropRecord pruning{.snapshot_id = "first", .is_pruning = true};
   EXPECT_EQ(ApplyRecord("office", ReceiptRecord{"night", 0}), kApplied);

@@ -15,6 +15,8 @@ namespace {
 
 // Any two parties' shares determine the third's.
 constexpr int kRepairHolderCount = 2;
+// For a supplier's coordinator to compile and start a batch.
+constexpr std::chrono::seconds kStartTimeout{30};
 
 uint64_t ComputeSettingsDigest(const std::string& owner, const LocalSettings& settings) {
   const std::string text = fmt::format("{} {} {}{}", settings.worker_count, settings.memory_budget_bytes,
@@ -38,8 +40,9 @@ BatchLeader::Summary BatchLeader::Task::GetSummary() const {
           .lineage = directive.attempt};
 }
 
-BatchLeader::BatchLeader(std::shared_ptr<const TaskGraph> graph, uint64_t first_ticket)
-    : graph_(std::move(graph)), tasks_(graph_->GetTaskCount()) {
+BatchLeader::BatchLeader(std::shared_ptr<const TaskGraph> graph, uint64_t first_ticket, bool is_suspended)
+    : graph_(std::move(graph)), tasks_(graph_->GetTaskCount()), is_suspended_(is_suspended) {
+  if (is_suspended_) unavailable_suppliers_ = graph_->GetOrganizations();
   const std::vector<uint64_t> offsets = ComputeTicketOffsets(*graph_);
   for (TaskIndex index = 0; index < tasks_.size(); ++index)
     tasks_[index].ticket = first_ticket + offsets[index];
@@ -59,7 +62,12 @@ BatchSchedule BatchLeader::UpdateSchedule(const BatchReports& reports,
   waiting_for_.clear();
   late_suppliers_.clear();
   // While a computing party is silent, its checkpoints are unknown rather than lost, so nothing changes.
-  if (CheckReports(reports) && ObserveSettings()) {
+  const bool are_parties_ready = CheckReports(reports);
+  if (is_suspended_) {
+    has_adopted_checkpoints_ = true;
+    MarkNeededTasks(finished_queries);
+    ObserveSupplies();
+  } else if (are_parties_ready && ObserveSettings()) {
     do {
       ObserveTasks(now);
       has_adopted_checkpoints_ = true;
@@ -70,6 +78,7 @@ BatchSchedule BatchLeader::UpdateSchedule(const BatchReports& reports,
     // Every organization sees the delays, and the duration of a local stage depends on private rows.
     for (const std::string& supplier : late_suppliers_) AddDelay(supplier, "the local stage of an owner");
   }
+  ObserveAvailability(now);
   BatchSchedule schedule{.plan_hash = graph_->GetPlan().hash,
                          .failure = failure_,
                          .waiting_for = waiting_for_,
@@ -101,7 +110,7 @@ bool BatchLeader::CheckReports(const BatchReports& reports) {
       }
     }
     const int party = graph_->FindParty(organization);
-    if (party == kNoParty) continue;
+    if (party == kNoParty || is_suspended_) continue;
     party_reports_[party] = report;
     if (report == nullptr || !report->is_ready) {
       are_parties_ready = false;
@@ -131,6 +140,7 @@ bool BatchLeader::ObserveSettings() {
       } else if (!graph_->IsCached(stage.first_task) &&
                  std::ranges::any_of(graph_->GetParties(), has_checkpoint)) {
         AddDelay(owner, "the workers of " + owner);
+        late_suppliers_.insert(owner);
         return false;
       }
     }
@@ -268,6 +278,22 @@ void BatchLeader::ObserveSupplies() {
       }
       if (is_late) late_suppliers_.insert(supplier);
     }
+  }
+}
+
+// Only public faults count: the duration of a local stage depends on private rows.
+void BatchLeader::ObserveAvailability(RuntimeClock::time_point now) {
+  unavailable_suppliers_.clear();
+  auto earlier_wait_times = std::exchange(start_wait_times_, {});
+  for (const std::string& supplier : late_suppliers_) {
+    bool is_unavailable = true;
+    if (const BatchReport* report = FindReport(supplier)) {
+      is_unavailable = report->is_blocked || (is_suspended_ && !report->is_ready);
+    } else if (reports_.contains(supplier) && !is_suspended_) {
+      start_wait_times_[supplier] = earlier_wait_times.try_emplace(supplier, now).first->second;
+      is_unavailable = now - start_wait_times_[supplier] >= kStartTimeout;
+    }
+    if (is_unavailable) unavailable_suppliers_.insert(supplier);
   }
 }
 

@@ -29,13 +29,17 @@ using BatchReports = std::map<std::string, const BatchReport*>;
 // Does no I/O. Not thread-safe.
 class BatchLeader {
  public:
-  // A task's ticket is `first_ticket` plus its offset (task_order.h).
-  BatchLeader(std::shared_ptr<const TaskGraph> graph, uint64_t first_ticket);
+  // A task's ticket is `first_ticket` plus its offset (task_order.h). The schedule of a batch that
+  // `is_suspended` has no attempt and no run.
+  BatchLeader(std::shared_ptr<const TaskGraph> graph, uint64_t first_ticket, bool is_suspended = false);
 
   BatchSchedule UpdateSchedule(const BatchReports& reports, const std::set<size_t>& finished_queries,
                                RuntimeClock::time_point now);
   // The least ticket of a proposed or started run.
   std::optional<uint64_t> FindFirstActiveTicket() const;
+  bool IsSuspended() const { return is_suspended_; }
+  // See BatchProgress::unavailable_suppliers.
+  const std::set<std::string>& GetUnavailableSuppliers() const { return unavailable_suppliers_; }
 
  private:
   // The conjunction, and XOR of the attempts, of a set of tasks.
@@ -69,6 +73,7 @@ class BatchLeader {
   void MarkNeededTasks(const std::set<size_t>& finished_queries);
   bool ForgetLostAttempts();
   void ObserveSupplies();
+  void ObserveAvailability(RuntimeClock::time_point now);
   bool CanRun(TaskIndex index, RuntimeClock::time_point now);
   void AdvanceRun(TaskIndex index, RuntimeClock::time_point now);
   void StartRun(TaskIndex index);
@@ -81,6 +86,10 @@ class BatchLeader {
 
   const std::shared_ptr<const TaskGraph> graph_;
   std::vector<Task> tasks_;
+  const bool is_suspended_;
+  std::set<std::string> unavailable_suppliers_;
+  // By supplier: since when its coordinator has responded without having started the batch.
+  std::map<std::string, RuntimeClock::time_point> start_wait_times_;
   bool has_adopted_checkpoints_ = false;
   std::string failure_;
   SettingsByOwner settings_;

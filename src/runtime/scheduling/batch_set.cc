@@ -18,6 +18,10 @@ LocalSettings ChooseLocalSettings(size_t worker_count, const LiveWorkers& worker
   return settings;
 }
 
+bool HasWritableDisk(const LiveWorker& worker) {
+  return !worker.report->is_disk_full && !worker.report->is_disk_failing;
+}
+
 }  // namespace
 
 BatchSet::BatchSet(Transport& transport, const RuntimeCoordinatorOptions& options, JobDirectory& jobs)
@@ -161,6 +165,11 @@ OrganizationReport BatchSet::AssignRuns(const Schedule& schedule,
     report = batch.dispatcher
                  ? batch.dispatcher->AssignRuns(workers, now)
                  : BatchReport{.plan_hash = batch.graph->GetPlan().hash, .is_broken = batch.is_broken};
+    const LocalScheduler* scheduler = batch.dispatcher ? batch.dispatcher->FindLocalScheduler() : nullptr;
+    // A computing party without a usable worker blocks all batches alike.
+    report.is_blocked = (scheduler != nullptr && !scheduler->GetObstacle().empty()) ||
+                        (batch.graph->FindParty(organization_) == kNoParty &&
+                         std::ranges::none_of(std::views::values(workers), HasWritableDisk));
     if (workers.empty() || !report.waiting_for.empty()) {
       for (const std::string& name : silent_workers) {
         report.waiting_for.insert(DescribePeer({organization_, Role::kWorker, name}) +

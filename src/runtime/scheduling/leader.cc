@@ -36,11 +36,12 @@ Message Leader::ApplyReport(const Request& request, const std::function<void()>&
   return followers_.at(request.peer.organization).report.ApplyUpdate(request.header, on_change);
 }
 
-void Leader::AddBatch(const std::string& batch_id, const std::shared_ptr<const TaskGraph>& graph) {
+void Leader::AddBatch(const std::string& batch_id, const std::shared_ptr<const TaskGraph>& graph,
+                      bool is_suspended) {
   if (std::ranges::count(batches_, batch_id, &Batch::id) > 0) return;
   LogStages(batch_id, *graph);
   AdvanceVirtualTime();
-  batches_.push_back({batch_id, graph->GetPlan().hash, BatchLeader(graph, ++virtual_time_)});
+  batches_.push_back({batch_id, graph->GetPlan().hash, BatchLeader(graph, ++virtual_time_, is_suspended)});
 }
 
 // The oldest active batch keeps the first ticket, so a stream of new batches cannot starve it.
@@ -62,10 +63,22 @@ void Leader::RemoveBatch(const std::string& batch_id) {
   batches_.remove_if([&](const Batch& batch) { return batch.id == batch_id; });
 }
 
+void Leader::FillProgress(const std::string& batch_id, BatchProgress& progress) const {
+  const auto batch = std::ranges::find(batches_, batch_id, &Batch::id);
+  if (batch == batches_.end()) return;
+  progress.unavailable_suppliers = batch->leader.GetUnavailableSuppliers();
+  for (const Follower& follower : std::views::values(followers_)) {
+    const BatchReport* report = FindValue(follower.report.GetState(), batch_id);
+    if (report == nullptr) continue;
+    for (const auto& [task, record] : report->checkpoints) progress.has_checkpoints |= record.has_shares;
+  }
+}
+
 void Leader::PublishSchedule(RuntimeClock::time_point now, RuntimeClock::time_point cutoff) {
   const auto schedule = std::make_shared<Schedule>();
+  size_t batch_count = 0;
   for (Batch& batch : batches_) {
-    if (schedule->size() >= kMaxActiveBatchCount) {
+    if (!batch.leader.IsSuspended() && ++batch_count > kMaxActiveBatchCount) {
       (*schedule)[batch.id] = {
           .plan_hash = batch.plan_hash, .is_queued = true, .waiting_for = {"earlier batches"}};
       continue;

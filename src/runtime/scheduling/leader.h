@@ -10,6 +10,7 @@
 #include <string>
 
 #include "catalog/federation.h"
+#include "runtime/runtime_coordinator.h"
 #include "runtime/scheduling/batch_leader.h"
 #include "runtime/support/state_replication.h"
 
@@ -24,9 +25,12 @@ class Leader {
   Leader(Transport& transport, const Federation& federation, RuntimeTimeouts timeouts);
 
   Message ApplyReport(const Request& request, const std::function<void()>& on_change);
-  void AddBatch(const std::string& batch_id, const std::shared_ptr<const TaskGraph>& graph);
+  void AddBatch(const std::string& batch_id, const std::shared_ptr<const TaskGraph>& graph,
+                bool is_suspended);
   void FinishQuery(const std::string& batch_id, size_t query);
   void RemoveBatch(const std::string& batch_id);
+  // Sets the members that only the leader knows.
+  void FillProgress(const std::string& batch_id, BatchProgress& progress) const;
 
   // A coordinator whose last heartbeat is older than `cutoff` is down.
   void PublishSchedule(RuntimeClock::time_point now, RuntimeClock::time_point cutoff);

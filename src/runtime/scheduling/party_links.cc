@@ -47,6 +47,7 @@ OrganizationReport PartyLinks::WithdrawIfCutOff(OrganizationReport report, const
       for (auto& [task, run] : batch.runs) {
         if (IsActive(run.state) && needs_link(graph.GetStage(task))) run.state = RunState::kFailed;
       }
+      batch.is_blocked = true;
       batch.waiting_for.insert(fmt::format("the link from {} to {}", organization_, name));
     }
   }

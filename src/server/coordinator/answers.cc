@@ -53,6 +53,25 @@ void LogReceipt(const CoordinatorContext& context, const LoggedBatch& batch, siz
   }
 }
 
+// Precedes the rerun, so that its cancellation or failure takes effect on the approvals at once.
+void RequestOverflowConfirmations(const CoordinatorContext& context, const LoggedBatch& batch,
+                                  const std::set<size_t>& queries) {
+  const ComputingParties& parties = context.federation.computing_parties;
+  // The party asks its next one. Both choices thus use only links to the sequencer, which the rerun needs
+  // anyway.
+  const std::string& party = parties[context.organization == parties[0] ? 2 : 0];
+  for (const size_t query : queries) {
+    if (batch.outcomes[query].is_overflow_confirmed) continue;
+    try {
+      CallMethod(context.transport, context.GetCoordinatorEndpoint(party), kConfirmOverflow,
+                 {batch.record->batch_id, query}, {.stop_token = context.stop_token});
+    } catch (const UserError& error) {
+      spdlog::warn("event=overflow_not_confirmed batch={} query={} cause={:?}", batch.record->batch_id, query,
+                   error.what());
+    }
+  }
+}
+
 }  // namespace
 
 Answers::Answers(const CoordinatorContext& context)
@@ -211,7 +230,10 @@ void Answers::RerunOverflowedQueries() {
       std::set<size_t> queries;
       std::ranges::copy_if(all_queries, std::inserter(queries, queries.end()),
                            [&](size_t query) { return !HasRerun(context_, batch_id, query); });
-      if (!queries.empty() && !batch.is_purged) RerunQueries(context_, batch, queries);
+      if (!queries.empty() && !batch.is_purged) {
+        RequestOverflowConfirmations(context_, batch, queries);
+        RerunQueries(context_, batch, queries);
+      }
       const std::scoped_lock erase_lock(mutex_);
       for (const size_t query : all_queries) overflowed_queries_.at(batch_id).erase(query);
       if (overflowed_queries_.at(batch_id).empty()) overflowed_queries_.erase(batch_id);

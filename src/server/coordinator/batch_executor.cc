@@ -98,41 +98,52 @@ bool BatchExecutor::WaitForCompilation(uint64_t log_index) {
 }
 
 void BatchExecutor::ReconcileBatches() {
-  const std::vector<LoggedBatch> batches = context_.ListUnfinishedBatches();
-  std::set<std::string> unfinished_ids;
-  for (const LoggedBatch& batch : batches) unfinished_ids.insert(batch.record->batch_id);
+  const std::vector<LoggedBatch> batches = context_.log.ReadState(ListQueuedBatches);
+  std::map<std::string, uint64_t> queue_indexes;  // by batch ID
+  for (const LoggedBatch& batch : batches) queue_indexes[batch.record->batch_id] = batch.queue_index;
   compiling_batch_ids_.clear();
   std::erase_if(compilations_, [&](const auto& entry) {
-    return !unfinished_ids.contains(entry.first) && IsFinished(entry.second);
+    return !queue_indexes.contains(entry.first) && IsFinished(entry.second);
   });
-  std::vector<std::string> finished_ids;
+  std::vector<std::string> released_ids;  // finished, suspended or resumed
   {
     const std::scoped_lock lock(mutex_);
     for (const auto& [batch_id, batch] : running_batches_) {
-      if (!unfinished_ids.contains(batch_id)) finished_ids.push_back(batch_id);
+      if (!queue_indexes.contains(batch_id) || queue_indexes.at(batch_id) != batch.queue_index)
+        released_ids.push_back(batch_id);
     }
-    for (const std::string& batch_id : finished_ids) running_batches_.erase(batch_id);
+    for (const std::string& batch_id : released_ids) running_batches_.erase(batch_id);
   }
-  for (const std::string& batch_id : finished_ids) {
+  for (const std::string& batch_id : released_ids) {
     context_.runtime.ReleaseBatch(batch_id);
-    spdlog::info("event=batch_finished batch={}", batch_id);
+    if (!queue_indexes.contains(batch_id)) spdlog::info("event=batch_finished batch={}", batch_id);
   }
 
-  std::vector<const BatchRecord*> records(batches.size());
-  std::ranges::transform(batches, records.begin(),
-                         [](const LoggedBatch& batch) { return batch.record.get(); });
+  std::vector<const BatchRecord*> records;
+  for (const LoggedBatch& batch : batches) {
+    if (!batch.suspension) records.push_back(batch.record.get());
+  }
   const std::vector<size_t> queue_positions =
       ListQueuePositions(records, context_.federation, context_.log.ReadState(ListLargePublicVersions));
   std::map<std::string, std::string> wait_reasons;
-  for (size_t rank = 0; rank < batches.size(); ++rank) {
-    const std::string& batch_id = batches[rank].record->batch_id;
+  size_t rank = 0;
+  for (const LoggedBatch& batch : batches) {
+    const std::string& batch_id = batch.record->batch_id;
+    const size_t queue_position = batch.suspension ? 0 : queue_positions[rank++];
     try {
-      FailQueriesOfLostSnapshots(batches[rank]);
-      if (queue_positions[rank] > 0 && !FindRunningBatch(batch_id)) {
-        wait_reasons[batch_id] = fmt::format("{} earlier batches", queue_positions[rank]);
+      FailQueriesOfLostSnapshots(batch);
+      if (batch.suspension) {
+        const std::string& awaited = batch.suspension->awaited_organization;
+        wait_reasons[batch_id] =
+            fmt::format("{}, which cannot supply inputs; the batch is suspended", awaited);
+        if (!batch.suspension->is_probe ||
+            (context_.organization != awaited && context_.FindParty(context_.organization) != 0))
+          continue;
+      } else if (queue_position > 0 && !FindRunningBatch(batch_id)) {
+        wait_reasons[batch_id] = fmt::format("{} earlier batches", queue_position);
         continue;
       }
-      UpdateBatch(batches[rank]);
+      UpdateBatch(batch);
     } catch (const std::exception& error) {
       wait_reasons[batch_id] = fmt::format("{} to start the batch ({})", context_.organization, error.what());
     }
@@ -246,9 +257,10 @@ void BatchExecutor::StartBatch(const LoggedBatch& logged_batch) {
   egress_attribution_.RecordPlan(logged_batch, *plan);
   // The lock delays the runtime's first callback until the batch is registered.
   const std::scoped_lock lock(mutex_);
-  context_.runtime.StartBatch(std::move(spec), plan);
+  context_.runtime.StartBatch(std::move(spec), plan, logged_batch.suspension.has_value());
   running_batches_[batch.batch_id] = {plan, ListPlannedQueries(batch),
-                                      FinishEstimator(ComputeRemainingWork(plan->program.stages, {}))};
+                                      FinishEstimator(ComputeRemainingWork(plan->program.stages, {})),
+                                      logged_batch.queue_index};
   spdlog::info("event=batch_started batch={} plan_hash={}", batch.batch_id, plan->hash);
 }
 

@@ -36,6 +36,7 @@ class BatchExecutor {
     std::shared_ptr<const BatchPlan> plan;
     std::vector<size_t> planned_queries;  // from the plan's query indexes to the log's
     mutable FinishEstimator finish_estimator;
+    uint64_t queue_index = 0;   // LoggedBatch::queue_index at its start
     std::string storage_error;  // of the last output
   };
 

@@ -16,18 +16,21 @@ constexpr uint64_t kMaxSmallSharedRows = 1'000'000;
 constexpr uint64_t kReserveDiskPercent = 30;
 constexpr size_t kReserveSlotCount = 8;
 
-// What a batch needs besides the computing parties.
-struct BatchNeeds {
-  std::string policy_hash;
-  std::set<std::string> owners;  // with the publishers and index builders
-  bool is_small = false;
-  uint64_t disk_percent = 0;
-
-  // Whether a stall of `earlier` stalls this batch too.
-  bool Includes(const BatchNeeds& earlier) const {
-    return earlier.policy_hash == policy_hash && std::ranges::includes(owners, earlier.owners);
+// The last slots are for batches that lack an owner which all running ones need, since that may be absent.
+bool HasSlot(const std::vector<BatchNeeds>& running, const BatchNeeds& needs) {
+  const size_t max_count = needs.is_small ? kMaxTotalSmallBatchCount : kMaxTotalLargeBatchCount;
+  size_t count = 0;
+  std::set<std::string> common_owners;
+  for (const BatchNeeds& earlier : running) {
+    if (earlier.is_small != needs.is_small) continue;
+    if (++count == 1) common_owners = earlier.owners;
+    std::erase_if(common_owners, [&](const std::string& owner) { return !earlier.owners.contains(owner); });
   }
-};
+  const bool has_common_owners = !common_owners.empty() && std::ranges::includes(needs.owners, common_owners);
+  return count + (has_common_owners ? kReserveSlotCount : 0) < max_count;
+}
+
+}  // namespace
 
 BatchNeeds GetNeeds(const BatchRecord& batch, const Federation& federation,
                     const std::set<uint64_t>& large_public_versions) {
@@ -51,21 +54,14 @@ BatchNeeds GetNeeds(const BatchRecord& batch, const Federation& federation,
   return needs;
 }
 
-// The last slots are for batches that lack an owner which all running ones need, since that may be absent.
-bool HasSlot(const std::vector<BatchNeeds>& running, const BatchNeeds& needs) {
-  const size_t max_count = needs.is_small ? kMaxTotalSmallBatchCount : kMaxTotalLargeBatchCount;
-  size_t count = 0;
-  std::set<std::string> common_owners;
-  for (const BatchNeeds& earlier : running) {
-    if (earlier.is_small != needs.is_small) continue;
-    if (++count == 1) common_owners = earlier.owners;
-    std::erase_if(common_owners, [&](const std::string& owner) { return !earlier.owners.contains(owner); });
-  }
-  const bool has_common_owners = !common_owners.empty() && std::ranges::includes(needs.owners, common_owners);
-  return count + (has_common_owners ? kReserveSlotCount : 0) < max_count;
+std::vector<LoggedBatch> ListQueuedBatches(const LogState& state) {
+  std::vector<LoggedBatch> batches;
+  for (const std::string& batch_id : state.GetUnfinishedBatchIds())
+    batches.push_back(state.GetBatches().at(batch_id));
+  std::ranges::sort(batches, {},
+                    [](const LoggedBatch& batch) { return std::pair(batch.queue_index, batch.log_index); });
+  return batches;
 }
-
-}  // namespace
 
 std::set<uint64_t> ListLargePublicVersions(const LogState& state) {
   std::set<uint64_t> versions;

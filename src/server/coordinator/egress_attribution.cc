@@ -76,6 +76,7 @@ EgressAttribution::Purposes EgressAttribution::DescribeLabels(const BatchPlan& p
   for (const QueryPlan& query : plan.queries) {
     if (query.refusal) continue;
     purposes[GetRepairLabel(query.name)] = {{query.name}, "computing party"};
+    purposes[GetOverflowLabel(query.name)] = {{query.name}, "computing party"};
     for (const size_t index : ListQueryIndexes(plan, query))
       purposes[GetIndexLabel(index)].queries.push_back(query.name);
   }

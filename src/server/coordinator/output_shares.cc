@@ -23,11 +23,27 @@ std::string MakeCommittedKey(const LoggedBatch& batch, size_t query) {
   return MakeKey(batch, query, batch.outcomes[query].GetAttemptId());
 }
 
+// A party's shares of the partition overflow bit of `output`.
+SharedOutput ExtractOverflowShares(const SharedOutput& output) {
+  const auto extract_plane = [](const BitPlanes& planes) {
+    BitPlanes plane = BitPlanes::MakeZeros(planes.row_count, 1);
+    std::copy_n(planes.GetPlane(static_cast<size_t>(ErrorClass::kPartitionOverflow)),
+                plane.GetPlaneWordCount(), plane.GetPlane(0));
+    return plane;
+  };
+  const auto shares = std::get<BooleanShares>(DeserializeShares(ExtractErrorShares(output).shares.bytes));
+  return {.shares =
+              SerializeShares(BooleanShares{extract_plane(shares.first), extract_plane(shares.second)})};
+}
+
+// From a query's name to the egress label of a message between computing parties.
+using LabelFunction = std::string (*)(const std::string&);
+
 // From the log and the federation file alone: committed outputs may go to the batch's recipient, and their
 // repair components to the computing parties. The gate thus checks the requester independently of the
 // handlers.
 std::vector<EgressRule> ListOutputRules(const CoordinatorContext& context, const LoggedBatch& batch,
-                                        EgressClass egress_class) {
+                                        EgressClass egress_class, LabelFunction get_label) {
   std::vector<EgressRule> rules;
   for (const size_t query : batch.ListQueries(QueryOutcome::Kind::kCommitted)) {
     const std::string& name = batch.record->queries[query].name;
@@ -36,21 +52,22 @@ std::vector<EgressRule> ListOutputRules(const CoordinatorContext& context, const
       continue;
     }
     for (const std::string& party : context.federation.computing_parties)
-      rules.push_back({egress_class, GetRepairLabel(name), party});
+      rules.push_back({egress_class, get_label(name), party});
   }
   std::erase_if(rules, [&](const EgressRule& rule) { return rule.recipient == context.organization; });
   return rules;
 }
 
 Message MakeSharesMessage(const CoordinatorContext& context, LedgerMarks& marks, const LoggedBatch& batch,
-                          size_t query, EgressClass egress_class, const SharedOutput& output) {
+                          size_t query, EgressClass egress_class, const SharedOutput& output,
+                          LabelFunction get_label = GetRepairLabel) {
   const std::string& name = batch.record->queries[query].name;
   Message message = EncodeBody(output);
   message.batch_id = batch.record->batch_id;
-  message.label = egress_class == EgressClass::kOutputShares ? name : GetRepairLabel(name);
+  message.label = egress_class == EgressClass::kOutputShares ? name : get_label(name);
   context.transport.GetEgressLedger().RecordBatchSeed(message.batch_id, batch.record->fingerprint_seed);
   context.transport.GetEgressGate().AllowBatch(message.batch_id,
-                                               ListOutputRules(context, batch, egress_class));
+                                               ListOutputRules(context, batch, egress_class, get_label));
   marks.PublishMark();
   return message;
 }
@@ -78,6 +95,14 @@ OutputShares::OutputShares(const CoordinatorContext& context, LedgerMarks& marks
   context.transport.RegisterHandler(kRepairOutput.type, [this](const Request& request) {
     return ExtractRepairComponent(request.peer.organization,
                                   ConvertBody<OutputRequest>(DecodeBody(request.payload)));
+  });
+  context.transport.RegisterHandler(kGetOverflowShares.type, [this](const Request& request) {
+    return ReleaseOverflowShares(request.peer.organization,
+                                 ConvertBody<OutputRequest>(DecodeBody(request.payload)));
+  });
+  context.transport.RegisterHandler(kConfirmOverflow.type, [this](const Request& request) {
+    ConfirmOverflow(request.peer.organization, ConvertBody<OutputRequest>(DecodeBody(request.payload)));
+    return Message{};
   });
 }
 
@@ -287,11 +312,10 @@ Message OutputShares::ReleaseErrorClass(const std::string& requester, const Outp
   return MakeSharesMessage(context_, marks_, batch, request.query, EgressClass::kOutputShares, *shares);
 }
 
-Message OutputShares::ExtractRepairComponent(const std::string& requester,
-                                             const OutputRequest& request) const {
-  const std::optional<int> lost_party = context_.FindParty(requester);
-  if (!lost_party || lost_party == party_) throw UserError(requester + " is not another computing party");
-  const LoggedBatch batch = WaitForCommit(request, /*allows_purged=*/request.is_error_class);
+SharedOutput OutputShares::ReadRequestedShares(const std::string& requester, const LoggedBatch& batch,
+                                               const OutputRequest& request) const {
+  const std::optional<int> party = context_.FindParty(requester);
+  if (!party || party == party_) throw UserError(requester + " is not another computing party");
   const std::string key = MakeCommittedKey(batch, request.query);
   bool is_unreadable = false;
   std::optional<SharedOutput> output =
@@ -300,8 +324,44 @@ Message OutputShares::ExtractRepairComponent(const std::string& requester,
   if (!output)
     throw UserError(
         fmt::format("both {} and {} have lost their shares of the output", requester, context_.organization));
-  output->shares = ExtractRepairMessage(DeserializeShares(output->shares.bytes), *party_, *lost_party);
-  return MakeSharesMessage(context_, marks_, batch, request.query, EgressClass::kShares, *output);
+  return std::move(*output);
+}
+
+Message OutputShares::ExtractRepairComponent(const std::string& requester,
+                                             const OutputRequest& request) const {
+  const LoggedBatch batch = WaitForCommit(request, /*allows_purged=*/request.is_error_class);
+  SharedOutput output = ReadRequestedShares(requester, batch, request);
+  output.shares =
+      ExtractRepairMessage(DeserializeShares(output.shares.bytes), *party_, *context_.FindParty(requester));
+  return MakeSharesMessage(context_, marks_, batch, request.query, EgressClass::kShares, output);
+}
+
+Message OutputShares::ReleaseOverflowShares(const std::string& requester,
+                                            const OutputRequest& request) const {
+  const LoggedBatch batch = WaitForCommit(request);
+  return MakeSharesMessage(context_, marks_, batch, request.query, EgressClass::kShares,
+                           ExtractOverflowShares(ReadRequestedShares(requester, batch, request)),
+                           GetOverflowLabel);
+}
+
+void OutputShares::ConfirmOverflow(const std::string& requester, const OutputRequest& request) {
+  const LoggedBatch batch = WaitForCommit(request);
+  if (requester != batch.record->recipient) throw UserError(requester + " is not the batch's recipient");
+  const int next = (*party_ + 1) % 3;
+  const int previous = (*party_ + 2) % 3;
+  std::array<Shares, 3> shares;
+  shares[*party_] =
+      DeserializeShares(ExtractOverflowShares(LoadCommittedOutput(batch, request.query)).shares.bytes);
+  const Endpoint endpoint = context_.GetCoordinatorEndpoint(context_.federation.computing_parties[next]);
+  shares[next] = DeserializeShares(CallMethod(context_.transport, endpoint, kGetOverflowShares, request,
+                                              {.stop_token = context_.stop_token})
+                                       .shares.bytes);
+  shares[previous] = RepairShares(ExtractRepairMessage(shares[next], next, previous),
+                                  ExtractRepairMessage(shares[*party_], *party_, previous));
+  const ClearColumn bit = OpenShares(shares);
+  if (bit.row_count == 0 || (bit.limbs[0] & 1) == 0)
+    throw UserError("the output reports no partition overflow");
+  context_.log.CommitRecord(OverflowConfirmationRecord{request.batch_id, request.query}, kLogTimeout);
 }
 
 }  // namespace tercet

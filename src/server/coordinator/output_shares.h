@@ -60,6 +60,11 @@ class OutputShares {
   Message ReleaseErrorClass(const std::string& requester, const OutputRequest& request);
   Message ReleaseOutput(const std::string& requester, const OutputRequest& request);
   Message ExtractRepairComponent(const std::string& requester, const OutputRequest& request) const;
+  // The shares that `request` names, for another computing party. Repairs nothing.
+  SharedOutput ReadRequestedShares(const std::string& requester, const LoggedBatch& batch,
+                                   const OutputRequest& request) const;
+  Message ReleaseOverflowShares(const std::string& requester, const OutputRequest& request) const;
+  void ConfirmOverflow(const std::string& requester, const OutputRequest& request);
 
   const CoordinatorContext& context_;
   LedgerMarks& marks_;

@@ -26,6 +26,9 @@ inline constexpr size_t kMaxConcurrentOutputs = 32;  // being confirmed, opened 
 // The egress label of kRepairOutput. That of kReleaseOutput is the query's name.
 inline std::string GetRepairLabel(const std::string& query_name) { return "repair of " + query_name; }
 
+// That of kGetOverflowShares.
+inline std::string GetOverflowLabel(const std::string& query_name) { return "overflow bit of " + query_name; }
+
 struct OutputRequest {
   std::string batch_id;
   size_t query = 0;
@@ -63,5 +66,20 @@ inline constexpr Method<OutputRequest, SharedOutput> kRepairOutput{{.name = "out
                                                                     .response_class = EgressClass::kShares,
                                                                     .has_public_errors = true,
                                                                     .has_bulk_response = true}};
+
+// Between computing parties, for the callee's shares of the partition overflow bit, which is public (I6).
+inline constexpr Method<OutputRequest, SharedOutput> kGetOverflowShares{
+    {.name = "output.overflow_shares",
+     .sender_roles = {Role::kCoordinator},
+     .request_class = EgressClass::kControl,
+     .response_class = EgressClass::kShares,
+     .has_public_errors = true}};
+
+// From the recipient to a computing party, which opens that bit and logs an OverflowConfirmationRecord.
+// UserError means that the bit is clear, or that its shares are lost or purged.
+inline constexpr Method<OutputRequest, NoBody> kConfirmOverflow{{.name = "output.confirm_overflow",
+                                                                 .sender_roles = {Role::kCoordinator},
+                                                                 .request_class = EgressClass::kControl,
+                                                                 .has_public_errors = true}};
 
 }  // namespace tercet

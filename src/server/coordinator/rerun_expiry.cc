@@ -12,13 +12,14 @@ namespace {
 constexpr std::chrono::seconds kOwnerTimeout{120};
 constexpr std::chrono::seconds kMaxCountedInterval{5};  // a pause of this process is no absence of the owner
 
-// An owner of `batch` that leaves, and for whose coordinator `progress` waits.
-std::optional<std::string> FindAwaitedOwner(const LogState& state, const BatchRecord& batch,
+// An owner of `batch` that leaves, and for whose coordinator `progress` waits, or for which it is suspended.
+std::optional<std::string> FindAwaitedOwner(const LogState& state, const LoggedBatch& batch,
                                             const BatchProgress& progress) {
-  for (const auto& [table, parts] : batch.versions) {
+  for (const auto& [table, parts] : batch.record->versions) {
     for (const auto& [owner, version] : parts) {
       if (state.GetPolicyChanges().HasLeft(owner) &&
-          std::ranges::count(progress.waiting_for, DescribeSilentCoordinator(owner)) > 0)
+          (std::ranges::count(progress.waiting_for, DescribeSilentCoordinator(owner)) > 0 ||
+           (batch.suspension && batch.suspension->awaited_organization == owner)))
         return owner;
     }
   }
@@ -37,7 +38,7 @@ void RerunExpiry::FailExpiredReruns() {
     const std::string& batch_id = batch.record->batch_id;
     const BatchProgress progress = executor_.GetProgress(batch_id);
     const std::optional<std::string> owner = context_.log.ReadState(
-        [&](const LogState& state) { return FindAwaitedOwner(state, *batch.record, progress); });
+        [&](const LogState& state) { return FindAwaitedOwner(state, batch, progress); });
     if (!owner) continue;
     wait_durations_[batch_id] = earlier_durations[batch_id] + interval;
     if (wait_durations_[batch_id] < kOwnerTimeout) continue;

@@ -14,6 +14,7 @@
 #include "server/coordinator/approval.h"
 #include "server/coordinator/approval_list.h"
 #include "server/coordinator/batch_status.h"
+#include "server/coordinator/batch_suspension.h"
 #include "server/coordinator/business_dates.h"
 #include "server/coordinator/diagnostics.h"
 #include "server/coordinator/ledger_registry.h"
@@ -370,6 +371,9 @@ class Coordinator : public Node {
                        if (SleepFor(interval, context_.stop_token)) compactor_.CompactSnapshots();
                      });
     if (!context_.FindParty(context_.organization)) return;
+    if (context_.FindParty(context_.organization) == 0)
+      loops_.StartLoop("the suspension of batches", false, kLoopInterval,
+                       [this] { suspender_.UpdateSuspensions(); });
     loops_.StartLoop("the expiry of reruns", false, kLoopInterval,
                      [this] { rerun_expiry_.FailExpiredReruns(); });
     loops_.StartLoop("the confirmation of outputs", true, milliseconds(0),
@@ -399,6 +403,7 @@ class Coordinator : public Node {
   BatchExecutor executor_;
   BatchStatusService status_service_;
   RerunExpiry rerun_expiry_{context_, executor_};
+  BatchSuspender suspender_{context_};
   bool has_updated_batches_ = false;
   std::chrono::steady_clock::time_point next_failure_exchange_time_;
   ServiceLoops loops_{log_, stop_source_.get_token()};
