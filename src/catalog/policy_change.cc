@@ -17,15 +17,43 @@ bool HasSameNameAndType(const ColumnDefinition& before, const ColumnDefinition& 
   return before.name == after.name && before.type == after.type;
 }
 
-bool AdmitsAllValues(const ColumnDefinition& before, const ColumnDefinition& after) {
-  if (!HasSameNameAndType(before, after) || (before.is_nullable && !after.is_nullable)) return false;
-  if (after.range && (!before.range || !after.range->Contains(*before.range))) return false;
-  if (after.domain_source && after.domain_source != before.domain_source) return false;
-  if (!after.domain_values) return true;
-  const std::set<SqlValue> values(after.domain_values->begin(), after.domain_values->end());
-  return before.domain_values && std::ranges::all_of(*before.domain_values, [&](const SqlValue& value) {
-           return values.contains(value);
+// TABLE.COLUMN of the domain of `column`, or empty. The source's index may differ between two policies.
+std::string GetDomainSourceName(const Federation& federation, const ColumnDefinition& column) {
+  if (!column.domain_source) return "";
+  const auto& [table, index] = *column.domain_source;
+  return table + "." + federation.tables.at(table).columns[index].name;
+}
+
+bool IsWithinRange(const ColumnDefinition& column, const Range& range) {
+  if (column.range && range.Contains(*column.range)) return true;
+  return column.domain_values && std::ranges::all_of(*column.domain_values, [&](const SqlValue& value) {
+           const auto* number = std::get_if<BigInt>(&value);
+           return number != nullptr && range.Contains(Range{*number, *number});
          });
+}
+
+bool IsWithinDomain(const ColumnDefinition& column, const std::vector<SqlValue>& domain) {
+  const std::set<SqlValue> values(domain.begin(), domain.end());
+  const auto is_listed = [&](const SqlValue& value) { return values.contains(value); };
+  if (column.domain_values && std::ranges::all_of(*column.domain_values, is_listed)) return true;
+  if (!column.range) return false;
+  BigInt number = column.range->minimum;
+  while (is_listed(number)) ++number;
+  return number > column.range->maximum;
+}
+
+bool AdmitsAllValues(const ColumnDefinition& before, const ColumnDefinition& after) {
+  return HasSameNameAndType(before, after) && (!before.is_nullable || after.is_nullable) &&
+         (!after.range || IsWithinRange(before, *after.range)) &&
+         (!after.domain_values || IsWithinDomain(before, *after.domain_values));
+}
+
+// By column name: min_count and max_percent.
+std::map<std::string, std::pair<uint64_t, uint64_t>> GetDisclosureLimits(const TableDefinition& table) {
+  std::map<std::string, std::pair<uint64_t, uint64_t>> limits;
+  for (const auto& [column, min_count, max_percent] : table.disclosure_rules)
+    limits[table.columns[column].name] = {min_count, max_percent};
+  return limits;
 }
 
 bool KeepsOwnerValue(const TableDefinition& before, const TableDefinition& after, const std::string& owner) {
@@ -116,8 +144,12 @@ bool KeepsSnapshots(const Federation& before, const Federation& after, const std
       !KeepsOwnerValue(old_table, new_table, owner)) {
     return false;
   }
-  const auto [old_end, appended] =
-      std::ranges::mismatch(old_table.columns, new_table.columns, AdmitsAllValues);
+  const auto keeps_column = [&](const ColumnDefinition& old_column, const ColumnDefinition& new_column) {
+    return AdmitsAllValues(old_column, new_column) &&
+           (!new_column.domain_source ||
+            GetDomainSourceName(before, old_column) == GetDomainSourceName(after, new_column));
+  };
+  const auto [old_end, appended] = std::ranges::mismatch(old_table.columns, new_table.columns, keeps_column);
   return old_end == old_table.columns.end() &&
          std::all_of(appended, new_table.columns.end(), [&](const ColumnDefinition& column) {
            return column.is_nullable && !new_table.is_public;
@@ -133,7 +165,7 @@ bool KeepsApproval(const Federation& before, const Federation& after,
     const TableDefinition& old_table = before.tables.at(name);
     const TableDefinition& new_table = after.tables.at(name);
     if (old_table.is_public != new_table.is_public || old_table.publisher != new_table.publisher ||
-        old_table.disclosure_rules != new_table.disclosure_rules ||
+        GetDisclosureLimits(old_table) != GetDisclosureLimits(new_table) ||
         (new_table.allow_row_level_release && !old_table.allow_row_level_release)) {
       return false;
     }

@@ -248,6 +248,46 @@ void CopyPolicy(Federation policy, const InitOptions& options) {
   if (!is_listed) WriteFileAtomically(marker, copied_lists + addresses);
 }
 
+// The federation files outside --directory that the nodes read.
+std::set<fs::path> ListExternalFederationFiles(const InitOptions& options) {
+  std::set<fs::path> paths;
+  for (size_t index = 0; index <= options.worker_addresses.size(); ++index) {
+    const std::string name = index == 0 ? std::string(kCoordinatorName) : GetWorkerName(index - 1);
+    const fs::path path =
+        fs::absolute(LoadNodeConfig(GetConfigPath(options.directory, name)).federation_file);
+    if (std::error_code error; !fs::equivalent(path.parent_path(), options.directory, error))
+      paths.insert(path);
+  }
+  return paths;
+}
+
+// A node reads its own organization's revocations from the member file beside its federation file. Only
+// revocations are installed there: a new CA or address must wait for the other organizations.
+void UpdateExternalMemberFile(const InitOptions& options, const fs::path& federation_file,
+                              const std::string& member_lines) {
+  const fs::path path = GetMemberFilePath(federation_file.parent_path(), options.organization);
+  std::string cause;
+  try {
+    const Organization member = LoadMemberFile(options.directory, options.organization);
+    const Organization installed = LoadMemberFile(federation_file.parent_path(), options.organization);
+    if (installed == member) return;
+    if (!member.revoked_certificates.empty() && fs::exists(federation_file) &&
+        MergeOrganizations(installed, member) == member) {
+      WriteFileAtomically(path, member_lines);
+      std::cerr << fmt::format("Updated {}; copy it to the other machines of {}\n", path.string(),
+                               options.organization);
+      return;
+    }
+  } catch (const std::runtime_error& error) {
+    cause = fmt::format(" ({})", error.what());
+  }
+  std::cerr << fmt::format(
+      "warning: the nodes take the CA and the revocations of {} from {}, which was not updated{}; copy {} "
+      "there on every machine\n",
+      options.organization, path.string(), cause,
+      GetMemberFilePath(options.directory, options.organization).string());
+}
+
 // Validates everything before the first write, so that a refused command changes nothing.
 void InitializeOrganization(InitOptions options) {
   ValidateOptions(options);
@@ -268,6 +308,8 @@ void InitializeOrganization(InitOptions options) {
   }
   AddUser(options, directory, Role::kOwner, std::string(kOwnerUserName));
   for (const auto& [name, role] : ListFurtherUsers(options)) AddUser(options, directory, role, name);
+  for (const fs::path& path : ListExternalFederationFiles(options))
+    UpdateExternalMemberFile(options, path, member_lines);
   const fs::path members_directory = (options.directory / federation_file).parent_path() / "members";
   std::cerr << fmt::format("Send {}, printed below, to every other organization, and save theirs in {}/:\n",
                            GetMemberFilePath(options.directory, options.organization).string(),

@@ -64,6 +64,7 @@ void PolicyChanges::ApplyRecord(const LogEntry& entry, const CarryOverRecord& re
   history.policy_index = entry.position.index;
   history.replaced_hashes.erase(record.policy_hash);
   if (author == parties_[0] && record.is_settled) members_ = record.organizations;
+  if (record.organizations == members_) active_members_ = members_;
   // A vote must not outlast the policy that it would change.
   if (const auto vote = votes_.find(author); vote != votes_.end() && record.is_settled &&
                                              vote->second.previous_hash != record.policy_hash &&

@@ -35,8 +35,16 @@ void QueryLog::Stop() {
 
 nlohmann::json QueryLog::HandleRequest(const std::string& sender, const MessageType& type,
                                        const nlohmann::json& request) {
-  if (type.name == kProposeStatement.name) return GetSequencer().CommitStatement(request);
-  if (type.name == kFollowLog.name) return GetSequencer().ReadCommitted(request);
+  if (type.name == kProposeStatement.name) {
+    Sequencer& sequencer = GetSequencer();
+    CheckMembership(sender, 0);
+    return sequencer.CommitStatement(request);
+  }
+  if (type.name == kFollowLog.name) {
+    const FollowResponse response = GetSequencer().ReadCommitted(request);
+    if (!response.entries.empty()) CheckMembership(sender, response.entries.back().position.index);
+    return response;
+  }
   if (type.name == kGetCommittedIndex.name) return GetSequencer().GetCommittedIndex(sender);
   if (sender != context_.parties[0]) {
     throw UserError(fmt::format("only the sequencer, {}, may send {}", context_.parties[0], type.name));
@@ -62,6 +70,19 @@ nlohmann::json QueryLog::HandleFormerMemberRequest(const std::string& sender, co
   if (type.name == kGetCommittedIndex.name) return last_index;
   Check(type.name == kFollowLog.name, "a former member may not send the message type");
   return GetSequencer().ReadPrefix(request, last_index);
+}
+
+// After the loss of its disk, the sequencer first runs its federation file, which may list former members.
+void QueryLog::CheckMembership(const std::string& sender, uint64_t index) const {
+  if (std::ranges::count(context_.parties, sender) > 0) return;
+  if (!WaitForState([&](const LogState& state) { return state.GetIndex() >= index; },
+                    context_.timeouts.poll_interval)) {
+    const std::string stall_reason = GetStallReason();
+    throw EnvironmentError("waiting for " +
+                           (stall_reason.empty() ? "the sequencer to apply the log" : stall_reason));
+  }
+  if (ReadState([&](const LogState& state) { return state.GetPolicyChanges().IsExcluded(sender); }))
+    throw EnvironmentError(fmt::format("{} has left the federation", sender));
 }
 
 Sequencer& QueryLog::GetSequencer() {

@@ -76,6 +76,8 @@ class QueryLog {
   void CallSequencer(const MessageType& type, const nlohmann::json& request,
                      std::chrono::milliseconds timeout, std::chrono::milliseconds transfer_time = {});
   Sequencer& GetSequencer();
+  // Throws EnvironmentError unless the state, once it includes entry `index`, lets `sender` use the log.
+  void CheckMembership(const std::string& sender, uint64_t index) const;
 
   const LogContext context_;
   LogReplica replica_;

@@ -114,6 +114,10 @@ bool AreBrowserCredentialsIntact(const Credentials& credentials) {
   return is_intact;
 }
 
+bool IsCaCertificate(const std::string& certificate) {
+  return X509_check_ca(ParsePemCertificate(certificate).get()) != 0;
+}
+
 std::string ComputeCertificateFingerprint(const std::string& certificate) {
   return ComputeSha256Hex(EncodeDerCertificate(*ParsePemCertificate(certificate)));
 }

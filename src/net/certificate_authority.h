@@ -24,6 +24,9 @@ Credentials CreateBrowserCredentials(const std::string& host);
 // UserError if either is malformed.
 bool AreBrowserCredentialsIntact(const Credentials& credentials);
 
+// Whether a PEM certificate may sign certificates. Throws UserError if it is malformed.
+bool IsCaCertificate(const std::string& certificate);
+
 // The SHA-256 of a PEM certificate in hexadecimal, as browsers show it. Throws UserError if it is malformed.
 std::string ComputeCertificateFingerprint(const std::string& certificate);
 

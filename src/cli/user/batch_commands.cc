@@ -49,9 +49,9 @@ bool HasUnansweredQuery(const BatchStatus& status) {
                              [](const QueryStatus& query) { return query.error.has_value(); });
 }
 
-// Returns after `timeout` too: the submission then names what is missing.
-void WaitForDeliveries(Client& client, const BatchRequest& request, std::chrono::seconds timeout) {
-  const auto deadline = std::chrono::steady_clock::now() + timeout;
+// Returns at `deadline` too: the submission then names what is missing.
+void WaitForDeliveries(Client& client, const BatchRequest& request,
+                       std::chrono::steady_clock::time_point deadline) {
   std::set<std::string> reported_inputs;
   while (std::chrono::steady_clock::now() < deadline) {
     std::vector<std::string> missing_inputs;
@@ -78,9 +78,17 @@ BatchStatus SubmitBatch(Client& client, const BatchOptions& options, const std::
                              options.arguments,
                              options.business_date,
                              options.absent_owners};
-  if (!request.business_date.empty())
-    WaitForDeliveries(client, request, std::chrono::seconds(options.deadline_seconds));
-  return client.Submit(request);
+  if (request.business_date.empty()) return client.Submit(request);
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(options.deadline_seconds);
+  while (true) {
+    WaitForDeliveries(client, request, deadline);
+    try {
+      return client.Submit(request);
+    } catch (const UserError&) {
+      // A new policy or a drop may have made a delivery missing again.
+      if (std::chrono::steady_clock::now() >= deadline || client.ListMissingInputs(request).empty()) throw;
+    }
+  }
 }
 
 void RunSubmit(const BatchOptions& options) {

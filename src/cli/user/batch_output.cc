@@ -117,20 +117,40 @@ std::string GetFormatName(const AnswerOptions& options) {
   return options.output_directory.empty() ? "table" : "csv";
 }
 
-std::filesystem::path GetAnswerPath(const AnswerOptions& options, const std::string& name, bool is_partial,
-                                    const std::string& format) {
-  ValidateQueryName(name);  // another organization may have chosen it
-  const std::string extension = format == "spreadsheet" ? "csv" : format;
-  return options.output_directory /
-         (name + (is_partial ? ".partial." : ".") + (format == "table" ? "txt" : extension));
+// The names after which the files of one batch are called.
+struct BatchFileNames {
+  std::string batch_id;
+  std::set<std::string> query_names;
+};
+
+// `name`, with the suffix `.answer` if another file of the batch could have the same name.
+std::string GetAnswerStem(const BatchFileNames& names, const std::string& name, const std::string& format) {
+  const std::string partial_suffix = ".partial";
+  const bool is_taken = (format == "json" && name == names.batch_id + ".provenance") ||
+                        (name.ends_with(partial_suffix) &&
+                         names.query_names.contains(name.substr(0, name.size() - partial_suffix.size())));
+  if (!is_taken) return name;
+  std::string stem = name;
+  while (names.query_names.contains(stem) || names.query_names.contains(stem + partial_suffix))
+    stem += ".answer";
+  return stem;
 }
 
-void RemoveAnswerFiles(const AnswerOptions& options, const std::string& name, bool removes_all_formats) {
+std::filesystem::path GetAnswerPath(const AnswerOptions& options, const BatchFileNames& names,
+                                    const std::string& name, bool is_partial, const std::string& format) {
+  ValidateQueryName(name);  // another organization may have chosen it
+  const std::string extension = format == "spreadsheet" ? "csv" : format;
+  return options.output_directory / (GetAnswerStem(names, name, format) + (is_partial ? ".partial." : ".") +
+                                     (format == "table" ? "txt" : extension));
+}
+
+void RemoveAnswerFiles(const AnswerOptions& options, const BatchFileNames& names, const std::string& name,
+                       bool removes_all_formats) {
   std::set<std::string> formats = {GetFormatName(options)};
   if (removes_all_formats) formats.insert({"csv", "json", "parquet", "table"});
   for (const std::string& format : formats) {
     for (const bool is_partial : {false, true})
-      std::filesystem::remove(GetAnswerPath(options, name, is_partial, format));
+      std::filesystem::remove(GetAnswerPath(options, names, name, is_partial, format));
   }
 }
 
@@ -141,10 +161,11 @@ std::filesystem::path GetProvenancePath(const AnswerOptions& options, const std:
 
 // An earlier batch's file must not pass for the answer of a query that has none, or whose fetch fails.
 void RemoveEarlierAnswers(const BatchStatus& status, const std::vector<std::string>& query_names,
-                          const AnswerOptions& options) {
+                          const AnswerOptions& options, const BatchFileNames& names) {
   for (const QueryStatus& query : status.queries) {
     if (std::ranges::count(query_names, query.name) == 0) continue;
-    RemoveAnswerFiles(options, query.name, /*removes_all_formats=*/query.state != QueryState::kReleased);
+    RemoveAnswerFiles(options, names, query.name,
+                      /*removes_all_formats=*/query.state != QueryState::kReleased);
   }
 }
 
@@ -154,7 +175,8 @@ bool IsPartial(const BatchStatus& status, const std::string& name) {
 }
 
 void WriteOneAnswer(const PackedRows& answer, const std::string& name, const std::string& provenance,
-                    const AnswerOptions& options, bool has_heading, bool is_partial) {
+                    const AnswerOptions& options, const BatchFileNames& names, bool has_heading,
+                    bool is_partial) {
   static const std::map<std::string, AnswerFormat> kFormats = {{"table", AnswerFormat::kTable},
                                                                {"csv", AnswerFormat::kCsv},
                                                                {"spreadsheet", AnswerFormat::kSpreadsheet},
@@ -162,7 +184,7 @@ void WriteOneAnswer(const PackedRows& answer, const std::string& name, const std
                                                                {"parquet", AnswerFormat::kParquet}};
   const std::string format = GetFormatName(options);
   if (!options.output_directory.empty()) {
-    const std::filesystem::path path = GetAnswerPath(options, name, is_partial, format);
+    const std::filesystem::path path = GetAnswerPath(options, names, name, is_partial, format);
     WriteAnswer(answer, kFormats.at(format), path, provenance);
     std::cout << fmt::format("{}: {} rows\n", path.string(), answer.CountRows());
   } else if (has_heading || (is_partial && format == "table")) {
@@ -246,8 +268,10 @@ void RemoveStaleAnswers(const std::string& batch_id, const std::vector<std::file
                         const AnswerOptions& options) {
   if (options.output_directory.empty() || std::filesystem::exists(GetProvenancePath(options, batch_id)))
     return;
-  for (const std::filesystem::path& path : query_paths)
-    RemoveAnswerFiles(options, path.stem().string(), /*removes_all_formats=*/true);
+  BatchFileNames names{batch_id};
+  for (const std::filesystem::path& path : query_paths) names.query_names.insert(path.stem().string());
+  for (const std::string& name : names.query_names)
+    RemoveAnswerFiles(options, names, name, /*removes_all_formats=*/true);
 }
 
 bool WriteBatchAnswers(Client& client, const BatchStatus& status, std::vector<std::string> query_names,
@@ -260,12 +284,16 @@ bool WriteBatchAnswers(Client& client, const BatchStatus& status, std::vector<st
   }
   ValidateAnswerOptions(options, query_names.size());
   const std::vector<QueryText> texts = client.ListQueryTexts(status.GetExactId());
-  if (!options.output_directory.empty()) RemoveEarlierAnswers(status, query_names, options);
+  // The ID that the user chose, also if another organization had taken it.
+  const bool is_own = status.batch_id.ends_with("@" + client.GetOrganization());
+  BatchFileNames names{is_own ? status.batch_id.substr(0, status.batch_id.find('@')) : status.batch_id};
+  for (const QueryStatus& query : status.queries) names.query_names.insert(query.name);
+  if (!options.output_directory.empty()) RemoveEarlierAnswers(status, query_names, options, names);
   size_t answer_count = 0;
   for (const std::string& name : query_names) {
     try {
       WriteOneAnswer(client.Fetch(status.GetExactId(), name), name,
-                     FormatQueryProvenance(status, texts, name), options, query_names.size() > 1,
+                     FormatQueryProvenance(status, texts, name), options, names, query_names.size() > 1,
                      IsPartial(status, name));
       ++answer_count;
     } catch (const UserError& error) {
@@ -275,12 +303,8 @@ bool WriteBatchAnswers(Client& client, const BatchStatus& status, std::vector<st
   if (options.output_directory.empty() && answer_count > 0)
     std::cerr << FormatProvenanceLine(status) << '\n' << FormatInputDates(status);
   if (!options.output_directory.empty() && answer_count > 0) {
-    // The ID that the user chose, also if another organization had taken it.
-    const bool is_own = status.batch_id.ends_with("@" + client.GetOrganization());
-    WriteFileAtomically(
-        GetProvenancePath(options,
-                          is_own ? status.batch_id.substr(0, status.batch_id.find('@')) : status.batch_id),
-        FormatJson(MakeProvenance(status, texts)));
+    WriteFileAtomically(GetProvenancePath(options, names.batch_id),
+                        FormatJson(MakeProvenance(status, texts)));
   }
   return answer_count == query_names.size();
 }

@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "cli/organization_directory.h"
 #include "cli/user/client_options.h"
+#include "common/error.h"
 #include "common/text_table.h"
 #include "server/api/api_json.h"
 
@@ -47,11 +48,45 @@ void RunShow(const PolicyOptions& options) {
   for (const PolicyChangeInfo& change : status.proposals) std::cout << FormatChange(change);
 }
 
+// The keys of present members in `next` that `running` lacks. A vote changes none of them.
+std::vector<std::string> ListIgnoredKeys(const PolicyDocument& running, const PolicyDocument& next) {
+  std::vector<std::string> keys;
+  for (const auto& [name, organization] : next.organizations) {
+    if (!running.organizations.contains(name)) continue;
+    const Organization& known = running.organizations.at(name);
+    const Organization merged = MergeOrganizations(organization, known);
+    const auto add_key_if = [&](bool is_changed, std::string_view key) {
+      if (is_changed) keys.push_back(fmt::format("organizations.{}.{}", name, key));
+    };
+    add_key_if(merged.coordinator_address != known.coordinator_address, "address");
+    add_key_if(!IsSameCertificate(merged.ca_certificate, known.ca_certificate), "ca_certificate");
+    add_key_if(merged.retired_ca_certificates.size() > known.retired_ca_certificates.size(),
+               "retired_ca_certificates");
+    add_key_if(merged.revoked_certificates != known.revoked_certificates, "revoked_certificates");
+  }
+  return keys;
+}
+
+void ReportIgnoredKeys(const PolicyDocument& running, const PolicyDocument& next) {
+  const std::vector<std::string> keys = ListIgnoredKeys(running, next);
+  if (keys.empty()) return;
+  const std::string message = fmt::format(
+      "a vote does not change {}; for that, each organization saves the new member file in members/, and "
+      "restarts its nodes",
+      fmt::join(keys, ", "));
+  // With the same text, the command repeats the vote for the running policy.
+  if (next.policy_hash == running.policy_hash && next.policy_text != running.policy_text)
+    throw UserError("the federation already runs this policy, and " + message);
+  std::cerr << "warning: " << message << '\n';
+}
+
 void RunAccept(const PolicyOptions& options) {
   if (options.federation_file.empty() && options.id.empty()) throw CLI::RequiredError("file or --id");
   PolicyVote vote{.id = options.id, .is_dry_run = options.is_dry_run};
   if (options.id.empty()) vote.document = MakePolicyDocument(LoadFederation(options.federation_file));
-  const PolicyChangeInfo change = options.client.MakeClient()->VoteForPolicy(vote);
+  const auto client = options.client.MakeClient();
+  if (options.id.empty()) ReportIgnoredKeys(client->GetPolicyStatus().document, vote.document);
+  const PolicyChangeInfo change = client->VoteForPolicy(vote);
   std::cout << (options.format == "json" ? FormatJson(change) : FormatChange(change));
 }
 

@@ -121,7 +121,8 @@ inline constexpr Method<std::string, NoBody> kRemoveUpload{MakeLoaderMessageType
 inline constexpr Method<std::string, NoBody> kRenewUpload{MakeLoaderMessageType("user.renew_upload")};
 inline constexpr std::chrono::seconds kUploadRenewalInterval{5};
 
-// To the coordinator. All but kDiagnose and kRenewDelivery throw EnvironmentError until it has caught up.
+// To the coordinator. All but kDiagnose, kPingCoordinator and kRenewDelivery throw EnvironmentError until it
+// has caught up.
 inline constexpr Method<NoBody, std::vector<WorkerAddress>> kListLiveWorkers{
     MakeMetadataMessageType("user.list_workers")};
 // The response is the log's length.
@@ -183,5 +184,6 @@ inline constexpr Method<std::string, std::string> kResolveRecipient{
 // The request is the client's policy hash.
 inline constexpr Method<std::string, std::vector<Diagnosis>> kDiagnose{
     MakeMetadataMessageType("user.diagnose")};
+inline constexpr Method<NoBody, NoBody> kPingCoordinator{MakeMetadataMessageType("user.ping")};
 
 }  // namespace tercet

@@ -345,11 +345,22 @@ PolicyChangeInfo Client::VoteForPolicy(const PolicyVote& vote) {
 
 void Client::WithdrawPolicyVote() { state_->CallCoordinator(kWithdrawPolicyVote, nullptr); }
 
-AuditReport Client::Audit() { return state_->CallCoordinator(kAudit, nullptr); }
+AuditReport Client::Audit() { return state_->CallCompiler(kAudit, nullptr); }
 
 std::vector<Diagnosis> Client::Diagnose() {
-  return CallMethod(state_->transport, state_->coordinator, kDiagnose,
-                    LoadFederation(state_->federation_file).policy_hash, {.timeout = state_->timeout});
+  const std::string policy_hash = LoadFederation(state_->federation_file).policy_hash;
+  std::vector<Diagnosis> diagnoses;
+  // The verification takes as long as the stored data needs.
+  CallWhileResponsive(
+      [&](const CallOptions& options) {
+        diagnoses = CallMethod(state_->transport, state_->coordinator, kDiagnose, policy_hash, options);
+      },
+      [&](const CallOptions& options) {
+        if (SleepFor(kProbeInterval, options.stop_token))
+          CallMethod(state_->transport, state_->coordinator, kPingCoordinator, nullptr, options);
+      },
+      state_->timeout);
+  return diagnoses;
 }
 
 std::vector<QueryText> ReadQueryFiles(const std::vector<std::filesystem::path>& paths) {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "common/threads.h"
 #include "log/reruns.h"
@@ -131,10 +132,10 @@ bool Answers::RepeatReceipts(const std::string& batch_id) {
 
 void Answers::StoreOutcome(const LoggedBatch& batch, size_t query) {
   std::optional<std::string> error;
-  bool is_unreadable = false;
+  bool has_disk_error = false;
   try {
     try {
-      const std::optional<PackedAnswer> answer = LoadAnswer(batch, query, is_unreadable);
+      const std::optional<PackedAnswer> answer = LoadAnswer(batch, query, has_disk_error);
       if (!answer) return;
       error = answer->error;
       if (error) StoreFailure(MakeKey(batch, query), *error);
@@ -146,8 +147,9 @@ void Answers::StoreOutcome(const LoggedBatch& batch, size_t query) {
   } catch (const std::exception& failure) {
     const std::scoped_lock lock(mutex_);
     stall_reason_ = fmt::format("the release of {} ({})", batch.record->queries[query].name, failure.what());
-    // One unreadable file must not keep the coordinator from serving.
-    if (is_unreadable) return;
+    // One file that cannot be read or written must not keep the coordinator from serving `purge` and other
+    // commands.
+    if (has_disk_error) return;
     throw;
   }
   const std::scoped_lock lock(mutex_);
@@ -244,9 +246,10 @@ void Answers::RerunOverflowedQueries() {
   }
 }
 
-std::optional<PackedAnswer> Answers::LoadAnswer(const LoggedBatch& batch, size_t query, bool& is_unreadable) {
+std::optional<PackedAnswer> Answers::LoadAnswer(const LoggedBatch& batch, size_t query,
+                                                bool& has_disk_error) {
   const std::string key = MakeKey(batch, query);
-  if (auto bytes = store_.ReadRestorableValue(key, &is_unreadable))
+  if (auto bytes = store_.ReadRestorableValue(key, &has_disk_error))
     return ConvertBody<PackedAnswer>(DecodeBody(Payload(std::move(*bytes))));
   std::optional<PackedAnswer> answer = OpenOutput(batch, query);
   if (!answer) return std::nullopt;
@@ -255,7 +258,7 @@ std::optional<PackedAnswer> Answers::LoadAnswer(const LoggedBatch& batch, size_t
     spdlog::info("event=answer_stored batch={} query={}", batch.record->batch_id, query);
   } catch (const EnvironmentError& error) {
     // While the file can be neither read nor replaced, each fetch opens the shares.
-    if (!is_unreadable) throw;
+    if (!std::exchange(has_disk_error, true)) throw;
     spdlog::warn("event=answer_not_replaced key={} cause={:?}", key, error.what());
   }
   return answer;
@@ -300,8 +303,8 @@ std::optional<PackedAnswer> Answers::OpenOutput(const LoggedBatch& batch, size_t
   }
   const QueryOutcome::Kind outcome = rerun->outcomes.at(query).kind;
   if (outcome == QueryOutcome::Kind::kPending) return std::nullopt;
-  bool is_unreadable = false;
-  return outcome == QueryOutcome::Kind::kCommitted ? LoadAnswer(*rerun, query, is_unreadable) : answer;
+  bool has_disk_error = false;
+  return outcome == QueryOutcome::Kind::kCommitted ? LoadAnswer(*rerun, query, has_disk_error) : answer;
 }
 
 void Answers::FillStatus(const LoggedBatch& batch, size_t query, QueryStatus& status) const {
@@ -342,8 +345,8 @@ std::optional<Diagnosis> Answers::DiagnoseAnswers() {
   for (const auto& [batch, query] : outputs) {
     try {
       if (store_.ReadRestorableValue(MakeKey(*batch, query))) continue;
-      bool is_unreadable = false;
-      LoadAnswer(*batch, query, is_unreadable);
+      bool has_disk_error = false;
+      LoadAnswer(*batch, query, has_disk_error);
       store_.ReadValue(MakeKey(*batch, query));  // throws if the file could not be replaced
     } catch (const std::runtime_error& error) {
       if (context_.GetBatch(batch->record->batch_id).is_purged) continue;
@@ -368,8 +371,8 @@ PackedRows Answers::FetchAnswer(const FetchRequest& request) {
   if (!is_committed && outcome.kind != QueryOutcome::Kind::kPending) {
     throw UserError(fmt::format("{} has no answer: {}", request.query_name, outcome.message));
   }
-  bool is_unreadable = false;
-  std::optional<PackedAnswer> answer = is_committed ? LoadAnswer(batch, query, is_unreadable) : std::nullopt;
+  bool has_disk_error = false;
+  std::optional<PackedAnswer> answer = is_committed ? LoadAnswer(batch, query, has_disk_error) : std::nullopt;
   if (!answer) {
     throw UserError(fmt::format("{} is still running; see `tercet status {}`", request.query_name, name));
   }

@@ -67,7 +67,7 @@ class Answers {
   void StoreFailure(const std::string& key, const std::string& error);
   void RerunOverflowedQueries();
   // std::nullopt if the output reports a partition overflow, so that the answer is that of a rerun.
-  std::optional<PackedAnswer> LoadAnswer(const LoggedBatch& batch, size_t query, bool& is_unreadable);
+  std::optional<PackedAnswer> LoadAnswer(const LoggedBatch& batch, size_t query, bool& has_disk_error);
   std::optional<PackedAnswer> OpenOutput(const LoggedBatch& batch, size_t query);
 
   const CoordinatorContext& context_;

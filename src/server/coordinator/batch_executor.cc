@@ -131,7 +131,6 @@ void BatchExecutor::ReconcileBatches() {
     const std::string& batch_id = batch.record->batch_id;
     const size_t queue_position = batch.suspension ? 0 : queue_positions[rank++];
     try {
-      FailQueriesOfLostSnapshots(batch);
       if (batch.suspension) {
         const std::string& awaited = batch.suspension->awaited_organization;
         wait_reasons[batch_id] =
@@ -187,6 +186,34 @@ void BatchExecutor::UpdateBatch(const LoggedBatch& batch) {
   }
 }
 
+void BatchExecutor::FailQueriesOfLostSnapshots() {
+  if (replicas_.GetHealth().lost_snapshot_ids.empty()) return;
+  for (const LoggedBatch& batch : context_.ListUnfinishedBatches()) {
+    if (!IsParticipant(*batch.record, context_.federation.computing_parties, context_.organization)) continue;
+    FailQueriesOfLostSnapshots(batch);
+    FailBatchWithoutSegmentList(batch.record->batch_id);
+  }
+}
+
+void BatchExecutor::FailBatchWithoutSegmentList(const std::string& batch_id) {
+  const LoggedBatch batch = context_.GetBatch(batch_id);
+  if (batch.IsFinished() || FindRunningBatch(batch_id)) return;
+  for (const auto& [table, snapshot_id] :
+       ListOwnSnapshots(context_, *batch.record, ListPlannedQueries(*batch.record))) {
+    if (!replicas_.GetHealth().lost_snapshot_ids.contains(snapshot_id)) continue;
+    try {
+      replicas_.LoadSnapshot(snapshot_id);
+    } catch (const EnvironmentError&) {
+      if (!replicas_.ConfirmLosses().contains(snapshot_id)) continue;
+      const std::string failure =
+          fmt::format("the batch cannot start, because a snapshot of table {} is lost", table);
+      context_.log.CommitRecord(
+          TerminationRecord{batch_id, batch.ListQueries(QueryOutcome::Kind::kPending), failure}, kLogTimeout);
+      return;
+    }
+  }
+}
+
 void BatchExecutor::FailQueriesOfLostSnapshots(const LoggedBatch& batch) {
   std::set<std::string> lost_ids = replicas_.GetHealth().lost_snapshot_ids;
   if (lost_ids.empty()) return;
@@ -239,14 +266,7 @@ void BatchExecutor::StartBatch(const LoggedBatch& logged_batch) {
     }
   });
   for (const auto& [table, snapshot_id] : ListOwnSnapshots(context_, batch, ListPlannedQueries(batch))) {
-    try {
-      spec.snapshots[table] = replicas_.LoadSnapshot(snapshot_id);
-    } catch (const EnvironmentError&) {
-      if (!replicas_.GetHealth().lost_snapshot_ids.contains(snapshot_id) ||
-          !replicas_.ConfirmLosses().contains(snapshot_id))
-        throw;
-      throw UserError(fmt::format("the batch cannot start, because a snapshot of table {} is lost", table));
-    }
+    spec.snapshots[table] = replicas_.LoadSnapshot(snapshot_id);
     if (spec.snapshots[table].table == table && input.catalog.public_statistics.contains(table)) continue;
     if (nlohmann::json(spec.snapshots[table].manifest) !=
         nlohmann::json(input.catalog.manifests.at(table).at(context_.organization))) {

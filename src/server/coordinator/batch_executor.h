@@ -23,6 +23,9 @@ class BatchExecutor {
 
   // Starts, trims and releases batches. One thread calls it, after each change of the log.
   void UpdateBatches();
+  // Fails the queries that a lost snapshot prevents. Another thread calls it, since it waits for a repair of
+  // all replicas.
+  void FailQueriesOfLostSnapshots();
   BatchProgress GetProgress(const std::string& batch_id) const;
   // `progress` is a result of GetProgress.
   FinishEstimate EstimateFinish(const std::string& batch_id, const BatchProgress& progress) const;
@@ -49,6 +52,7 @@ class BatchExecutor {
   bool WaitForCompilation(uint64_t log_index);
   void UpdateBatch(const LoggedBatch& batch);
   void FailQueriesOfLostSnapshots(const LoggedBatch& batch);
+  void FailBatchWithoutSegmentList(const std::string& batch_id);
   // Throws UserError if this organization must not run the batch.
   void StartBatch(const LoggedBatch& logged_batch);
   std::optional<RunningBatch> FindRunningBatch(const std::string& batch_id) const;

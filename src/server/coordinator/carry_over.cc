@@ -65,6 +65,12 @@ class PolicyBinder {
   std::map<std::string, std::optional<ScannedColumns>> read_columns_;  // by text
 };
 
+bool KeepsQueryApproval(PolicyBinder& before, PolicyBinder& after, const std::string& sql) {
+  const std::optional<ScannedColumns> columns = after.FindReadColumns(sql);
+  return columns && columns == before.FindReadColumns(sql) &&
+         KeepsApproval(before.GetFederation(), after.GetFederation(), *columns);
+}
+
 // Whether no query that is valid under `before` can be affected.
 bool KeepsEveryApproval(const Federation& before, const Federation& after) {
   ScannedColumns columns;
@@ -102,10 +108,7 @@ class CarryOverJudge {
     if (!KeepsApproval(before->GetFederation(), context_.federation, {})) return false;
     const std::string& sql = FindText(approval);
     if (sql.empty()) return std::nullopt;
-    const std::optional<ScannedColumns> columns =
-        FindPolicy(context_.federation.policy_hash)->FindReadColumns(sql);
-    return columns && columns == before->FindReadColumns(sql) &&
-           KeepsApproval(before->GetFederation(), context_.federation, *columns);
+    return KeepsQueryApproval(*before, *FindPolicy(context_.federation.policy_hash), sql);
   }
 
  private:
@@ -177,6 +180,14 @@ CarryOverVerdicts JudgeCandidates(const CoordinatorContext& context, const Carry
   return verdicts;
 }
 
+bool KeepsAllApprovals(const Federation& before, const Federation& after,
+                       const std::vector<std::string>& texts) {
+  PolicyBinder old_binder(before);
+  PolicyBinder new_binder(after);
+  return std::ranges::all_of(
+      texts, [&](const std::string& sql) { return KeepsQueryApproval(old_binder, new_binder, sql); });
+}
+
 std::set<size_t> ListUnaffectedQueries(const CoordinatorContext& context, const BatchRecord& batch,
                                        std::set<size_t> queries) {
   if (queries.empty() || batch.policy_hash == context.federation.policy_hash) return {};
@@ -188,10 +199,8 @@ std::set<size_t> ListUnaffectedQueries(const CoordinatorContext& context, const 
   PolicyBinder before(std::move(*earlier_policy));
   PolicyBinder after(context.federation);
   std::erase_if(queries, [&](size_t query) {
-    if (query >= batch.queries.size() || batch.queries[query].refusal) return true;
-    const std::optional<ScannedColumns> columns = after.FindReadColumns(batch.queries[query].sql);
-    return !columns || columns != before.FindReadColumns(batch.queries[query].sql) ||
-           !KeepsApproval(before.GetFederation(), context.federation, *columns);
+    return query >= batch.queries.size() || batch.queries[query].refusal ||
+           !KeepsQueryApproval(before, after, batch.queries[query].sql);
   });
   return queries;
 }

@@ -46,4 +46,8 @@ std::set<std::string> ListAwaitedCoordinators(const CoordinatorContext& context,
 void CheckCarryOvers(const CoordinatorContext& context, const std::set<std::string>& absent_owners,
                      const std::vector<QueryText>& queries = {}, const QueryArguments& arguments = {});
 
+// Whether approvals of `texts` under `before` would be carried over to `after`. The texts must be screened.
+bool KeepsAllApprovals(const Federation& before, const Federation& after,
+                       const std::vector<std::string>& texts);
+
 }  // namespace tercet

@@ -3,11 +3,14 @@
 #include <algorithm>
 
 #include "catalog/policy_change.h"
+#include "compiler/search/trial.h"
 #include "server/api/request_validation.h"
 #include "server/api/table_layout.h"
+#include "server/coordinator/carry_over.h"
 #include "server/coordinator/logged_catalog.h"
 #include "server/coordinator/policy_service.h"
 #include "server/plans/query_screen.h"
+#include "server/sql/template_parser.h"
 
 namespace tercet {
 namespace {
@@ -19,6 +22,10 @@ std::optional<Federation> FindPendingPolicy(const CoordinatorContext& context) {
     return changes.ListAdoptions(context.organization).back().vote.document;
   });
   return document ? std::optional(ParsePolicyDocument(*document)) : std::nullopt;
+}
+
+bool HasTablePart(const Federation& policy, const std::string& table, const std::string& organization) {
+  return policy.tables.contains(table) && CanPublish(policy.tables.at(table), organization);
 }
 
 // With the latest snapshots that `policy` keeps.
@@ -58,6 +65,39 @@ void CheckPendingAcceptance(const CoordinatorContext& context, const std::vector
   for (const ScreenedQuery& result : ScreenUnderPolicy(context, *pending, refused_queries, recipient)) {
     if (!result.refusal) CheckNoPendingPolicy(context);
   }
+}
+
+void CheckPendingApprovals(const CoordinatorContext& context, const std::vector<QueryText>& queries,
+                           const std::string& recipient) {
+  const std::optional<Federation> pending = FindPendingPolicy(context);
+  if (!pending) return;
+  const std::string& name = recipient.empty() ? pending->recipients.front() : recipient;
+  if (std::ranges::count(pending->recipients, name) == 0) return;
+  if (recipient.empty() && name != context.federation.recipients.front()) CheckNoPendingPolicy(context);
+  CheckPendingRecipient(context, name);
+  ValidateQueries(queries);
+  std::vector<QueryText> bound_queries = queries;
+  for (QueryText& query : bound_queries) CatchRefusal([&] { query = BindExampleArguments({query}, {})[0]; });
+  const std::vector<ScreenedQuery> results = ScreenUnderPolicy(context, *pending, bound_queries, name);
+  std::vector<std::string> texts;
+  for (size_t index = 0; index < queries.size(); ++index) {
+    const auto needs_approval = [&](const Federation& policy) {
+      return std::ranges::any_of(results[index].tables, [&](const std::string& table) {
+        return HasTablePart(policy, table, context.organization) && !policy.tables.at(table).is_public;
+      });
+    };
+    if (results[index].refusal || !needs_approval(*pending)) continue;
+    if (!needs_approval(context.federation)) CheckNoPendingPolicy(context);
+    texts.push_back(queries[index].sql);
+  }
+  if (!KeepsAllApprovals(context.federation, *pending, texts)) CheckNoPendingPolicy(context);
+}
+
+void CheckPendingSnapshot(const CoordinatorContext& context, const std::string& table) {
+  const std::optional<Federation> pending = FindPendingPolicy(context);
+  if (pending && HasTablePart(*pending, table, context.organization) &&
+      !KeepsSnapshots(context.federation, *pending, table, context.organization))
+    CheckNoPendingPolicy(context);
 }
 
 void CheckPendingTables(const CoordinatorContext& context) {

@@ -10,7 +10,7 @@
 namespace tercet {
 
 // Throws UserError if `document`, which may be another organization's, is invalid or its schema has a query.
-Federation ParseUntrustedPolicy(const PolicyDocument& document);
+Federation ParseUntrustedPolicy(const PolicyDocument& document, const Federation& running);
 
 // Searches the log, this coordinator's files and the other coordinators. Throws EnvironmentError if none has
 // it and a computing party did not answer.

@@ -9,6 +9,7 @@
 #include "catalog/policy_change.h"
 #include "common/crypto.h"
 #include "common/threads.h"
+#include "net/certificate_authority.h"
 #include "server/api/worker_protocol.h"
 #include "server/coordinator/policy_lookup.h"
 #include "server/coordinator/policy_selection.h"
@@ -37,6 +38,25 @@ std::string FormatCandidates(const CarryOverCandidates& candidates) {
     text += fmt::format("\n{} {} {} {}", approval.query.sql_hash, approval.recipient, approval.policy_hash,
                         approval.base_index);
   return text;
+}
+
+// The nodes would start with these mistakes, but never reach `joiner`.
+void CheckJoinerIsReachable(const Organization& joiner, const Federation& current, const Federation& next) {
+  if (!IsCaCertificate(joiner.ca_certificate)) {
+    throw UserError(
+        fmt::format("organizations.{}.ca_certificate is not the certificate of a CA; use that organization's "
+                    "member file, or its ca.crt",
+                    joiner.name));
+  }
+  for (const auto& [name, organization] : next.organizations) {
+    const Organization& other =
+        current.organizations.contains(name) ? current.organizations.at(name) : organization;
+    if (name != joiner.name && other.coordinator_address == joiner.coordinator_address) {
+      throw UserError(
+          fmt::format("organizations.{}.address is {}, the address of {}; each coordinator needs its own",
+                      joiner.name, joiner.coordinator_address, name));
+    }
+  }
 }
 
 }  // namespace
@@ -237,7 +257,7 @@ std::map<std::string, Organization> PolicyService::ListFormerMembers() const {
 // The ID follows from what takes effect, so every voter derives the same from its own copy of the files.
 PolicyRecord PolicyService::MakeRecord(const PolicyDocument& document) const {
   const Federation& current = context_.federation;
-  const Federation next = ParseUntrustedPolicy(document);
+  const Federation next = ParseUntrustedPolicy(document, current);
   if (next.policy_hash == current.policy_hash) throw UserError("the federation already runs this policy");
   if (next.computing_parties != current.computing_parties)
     throw UserError(
@@ -255,6 +275,7 @@ PolicyRecord PolicyService::MakeRecord(const PolicyDocument& document) const {
       std::ignore = TrustStore(std::map<std::string, std::string>{{name, certificate}});
     if (organization.coordinator_address.empty())
       throw UserError(fmt::format("organizations.{}.address is missing", name));
+    CheckJoinerIsReachable(organization, current, next);
     // Each voter adds the CAs under which it knew a returning organization, so they are no part of the ID.
     Organization current_keys = organization;
     current_keys.retired_ca_certificates.clear();

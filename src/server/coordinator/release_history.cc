@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "common/error.h"
 #include "log/approval_rules.h"
 #include "log/batch_names.h"
 #include "server/sql/query_identity.h"
@@ -19,6 +20,18 @@ std::vector<std::string> DescribeChanges(const QueryRun& earlier, const QueryRun
       changes.push_back(fmt::format("${} ({} to {})", name, earlier_arguments[name], value));
   }
   return changes;
+}
+
+// Equal for all layouts of a query or template.
+std::string MakeHistoryKey(const CoordinatorContext& context, const BatchQuery& query) {
+  if (query.template_id.empty()) return CanonicalizeSql(query.sql);
+  const std::set<std::string> texts = context.log.ReadState(
+      [&](const LogState& state) { return state.GetApprovals().ListTemplateTexts(query.template_id); });
+  try {
+    return texts.empty() ? query.template_id : ComputeCanonicalId(*texts.begin());
+  } catch (const UserError&) {
+    return query.template_id;  // only an earlier release accepts the template
+  }
 }
 
 }  // namespace
@@ -67,7 +80,7 @@ std::vector<Release> ListReleases(const CoordinatorContext& context) {
       Release release{context.GetBatchName(batch), batch.log_index, batch.unix_time, query.name,
                       record.recipient};
       const QueryRun run{&batch, index};
-      const std::string text = query.template_id.empty() ? CanonicalizeSql(query.sql) : query.template_id;
+      const std::string text = MakeHistoryKey(context, query);
       if (const QueryRun previous = std::exchange(latest_runs[{record.recipient, text}], run);
           previous.batch != nullptr) {
         release.previous_batch_id = context.GetBatchName(*previous.batch);

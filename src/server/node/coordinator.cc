@@ -136,9 +136,13 @@ class Coordinator : public Node {
       transport_.RegisterHandler(type, [this, &type](const Request& request) {
         const std::string& sender = request.peer.organization;
         const nlohmann::json body = DecodeBody(request.payload);
-        return EncodeBody(federation_.organizations.contains(sender)
-                              ? log_.HandleRequest(sender, type, body)
-                              : log_.HandleFormerMemberRequest(sender, type, body));
+        if (!federation_.organizations.contains(sender))
+          return EncodeBody(log_.HandleFormerMemberRequest(sender, type, body));
+        const nlohmann::json response = log_.HandleRequest(sender, type, body);
+        // The recovered log may have a policy that retires the sender's CA.
+        if (!context_.FindParty(sender) && loops_.FindPendingRecovery() && policy_service_.IsRestartDue())
+          CheckReadiness();
+        return EncodeBody(response);
       });
     }
     ServeBatchAnnouncements(context_);
@@ -164,13 +168,19 @@ class Coordinator : public Node {
     ServeWhenReady(kAddSnapshots, [this](const DeliveryRequest& request) {
       std::this_thread::sleep_until(worker_discovery_end_);
       CheckWorkerPolicies(context_);
+      for (const SnapshotImport& snapshot : request.imports) CheckPendingSnapshot(context_, snapshot.table);
       return AddSnapshots(context_, replicas_, deliveries_, request);
     });
     ServeMethod(transport_, kRenewDelivery,
                 [this](const std::string& attempt_id) { deliveries_.RenewAttempt(attempt_id); });
     ServeWhenReady(kRetireWorker, [this](const std::string& name) {
       std::this_thread::sleep_until(worker_discovery_end_);
-      replicas_.RefreshWorkers().RetireWorker(name);
+      StorageWorkers& workers = replicas_.RefreshWorkers();
+      ledger_registry_.UpdateLedgers(/*asks_all=*/false);
+      // Earlier releases stored no roster, so only the registry lists a worker that was removed under them.
+      if (std::ranges::count(ledger_registry_.ListKnownWorkers(), name, &WorkerStatus::name) > 0)
+        workers.AddWorkers({name});
+      workers.RetireWorker(name);
     });
     ServeWhenReady(kListSnapshots, [this](NoBody) { return ListSnapshots(context_); });
     ServeWhenReady(kDropSnapshot, [this](uint64_t version) { DropSnapshot(context_, version); });
@@ -179,8 +189,10 @@ class Coordinator : public Node {
                    [this](int64_t age) { return StartDecision(context_, std::chrono::nanoseconds(age)); });
     ServeWhenReady(kGetCatalog,
                    [this](const CatalogRequest& request) { return LoadUserCatalog(context_, request); });
-    ServeWhenReady(kApprove,
-                   [this](const ApprovalRequest& request) { return ApproveQueries(context_, request); });
+    ServeWhenReady(kApprove, [this](const ApprovalRequest& request) {
+      CheckPendingApprovals(context_, request.queries, request.recipient);
+      return ApproveQueries(context_, request);
+    });
     ServeWhenReady(kDescribeSizeBounds, [this](const std::vector<QueryText>& queries) {
       return size_publisher_.DescribeBounds(queries);
     });
@@ -192,6 +204,7 @@ class Coordinator : public Node {
       log_.CatchUp(kLogTimeout);
       const std::optional<LoggedBatch> batch = context_.FindBatch(context_.ResolveBatchId(request.batch_id));
       if (batch && batch->IsNamedBy(context_.organization)) return std::vector<std::string>();
+      CheckNoPendingPolicy(context_);  // it may add owners
       return ListMissingInputs(context_, request,
                                SelectVersions(context_, request.versions, request.business_date));
     });
@@ -217,6 +230,7 @@ class Coordinator : public Node {
       RenameBatches(context_, report.egress);
       return report;
     });
+    ServeMethod(transport_, kPingCoordinator, [](NoBody) {});
     ServeMethod(transport_, kDiagnose, [this](const std::string& policy_hash) {
       std::this_thread::sleep_until(worker_discovery_end_);
       std::vector<Diagnosis> diagnoses = DiagnoseOrganization(
@@ -330,6 +344,9 @@ class Coordinator : public Node {
           log_.ReadState([](const LogState& state) { return !state.GetUnfinishedBatchIds().empty(); }))
         std::this_thread::sleep_until(worker_discovery_end_);
       executor_.UpdateBatches();
+    });
+    loops_.StartLoop("the failure of queries on lost snapshots", false, kLoopInterval, [this] {
+      if (!log_.HasLeft()) executor_.FailQueriesOfLostSnapshots();
     });
     loops_.StartLoop("the release of committed outputs", true, kLoopInterval,
                      [this] { answers_.OpenCommittedOutputs(); });
