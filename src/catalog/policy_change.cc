@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <sstream>
+#include <utility>
 
 #include "catalog/published_values.h"
 #include "catalog/toml_entry.h"
@@ -48,12 +49,18 @@ bool AdmitsAllValues(const ColumnDefinition& before, const ColumnDefinition& aft
          (!after.domain_values || IsWithinDomain(before, *after.domain_values));
 }
 
-// By column name: min_count and max_percent.
-std::map<std::string, std::pair<uint64_t, uint64_t>> GetDisclosureLimits(const TableDefinition& table) {
-  std::map<std::string, std::pair<uint64_t, uint64_t>> limits;
-  for (const auto& [column, min_count, max_percent] : table.disclosure_rules)
-    limits[table.columns[column].name] = {min_count, max_percent};
-  return limits;
+bool KeepsReadColumn(const ColumnDefinition& before, const ColumnDefinition& after) {
+  return HasSameNameAndType(before, after) && std::ranges::includes(before.visible_to, after.visible_to);
+}
+
+// Every query reads the columns of the rules, by name, so they may move.
+bool KeepsDisclosureRules(const TableDefinition& before, const TableDefinition& after) {
+  return std::ranges::equal(before.disclosure_rules, after.disclosure_rules,
+                            [&](const DisclosureRule& old_rule, DisclosureRule new_rule) {
+                              const size_t new_column = std::exchange(new_rule.column, old_rule.column);
+                              return old_rule == new_rule && KeepsReadColumn(before.columns[old_rule.column],
+                                                                             after.columns[new_column]);
+                            });
 }
 
 bool KeepsOwnerValue(const TableDefinition& before, const TableDefinition& after, const std::string& owner) {
@@ -165,14 +172,13 @@ bool KeepsApproval(const Federation& before, const Federation& after,
     const TableDefinition& old_table = before.tables.at(name);
     const TableDefinition& new_table = after.tables.at(name);
     if (old_table.is_public != new_table.is_public || old_table.publisher != new_table.publisher ||
-        GetDisclosureLimits(old_table) != GetDisclosureLimits(new_table) ||
+        !KeepsDisclosureRules(old_table, new_table) ||
         (new_table.allow_row_level_release && !old_table.allow_row_level_release)) {
       return false;
     }
     for (const size_t index : indexes) {
       if (index >= old_table.columns.size() ||
-          !HasSameNameAndType(old_table.columns[index], new_table.columns[index]) ||
-          !std::ranges::includes(old_table.columns[index].visible_to, new_table.columns[index].visible_to)) {
+          !KeepsReadColumn(old_table.columns[index], new_table.columns[index])) {
         return false;
       }
     }

@@ -176,7 +176,8 @@ struct BatchRecord {
   std::set<std::string> index_builders;  // of the plan's hybrid indexes; affects only the order of batches
   // A table of the recipient that an earlier run read, and that this batch lacks, counts as a changed input.
   bool counts_absent_inputs = false;
-  // The rule on answers with and without an owner applies to its part of each table.
+  // The rules on absent owners compare each part of a table, per input of the recipient
+  // (log/absence_rules.h).
   bool compares_table_parts = false;
 };
 

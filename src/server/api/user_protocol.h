@@ -121,6 +121,12 @@ inline constexpr Method<std::string, NoBody> kRemoveUpload{MakeLoaderMessageType
 inline constexpr Method<std::string, NoBody> kRenewUpload{MakeLoaderMessageType("user.renew_upload")};
 inline constexpr std::chrono::seconds kUploadRenewalInterval{5};
 
+struct SizeBoundRequest {
+  std::vector<QueryText> queries;
+  std::string attempt_id;  // random; the measurement ends unless the client keeps calling kRenewDelivery
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SizeBoundRequest, queries, attempt_id)
+
 // To the coordinator. All but kDiagnose, kPingCoordinator and kRenewDelivery throw EnvironmentError until it
 // has caught up.
 inline constexpr Method<NoBody, std::vector<WorkerAddress>> kListLiveWorkers{
@@ -146,7 +152,7 @@ inline constexpr Method<int64_t, CommandOrder> kStartDecision{MakeOwnerMessageTy
 inline constexpr Method<ApprovalRequest, std::vector<ApprovalReport>> kApprove{
     MakeOwnerMessageType("user.approve")};
 // Both take as long as their measurement does.
-inline constexpr Method<std::vector<QueryText>, std::vector<std::vector<SizeBoundInfo>>> kDescribeSizeBounds{
+inline constexpr Method<SizeBoundRequest, std::vector<std::vector<SizeBoundInfo>>> kDescribeSizeBounds{
     MakeOwnerMessageType("user.describe_size_bounds")};
 inline constexpr Method<NoBody, NoBody> kPublishSizeBounds{MakeLoaderMessageType("user.publish_size_bounds")};
 inline constexpr Method<RevocationRequest, std::vector<std::string>> kRevoke{

@@ -97,7 +97,8 @@ struct Client::State {
   // coordinator or the log is unavailable.
   template <typename RequestBody, typename ResponseBody>
   ResponseBody CallCompiler(const Method<RequestBody, ResponseBody>& method,
-                            const std::type_identity_t<RequestBody>& request) {
+                            std::type_identity_t<RequestBody> request) {
+    constexpr bool kNeedsRenewals = std::is_same_v<RequestBody, SizeBoundRequest>;
     ResponseBody response{};
     const auto call_method = [&](const CallOptions& options) {
       response = CallMethod(transport, coordinator, method, request, options);
@@ -107,9 +108,12 @@ struct Client::State {
     const auto probe_coordinator = [&](const CallOptions& options) {
       if (!SleepFor(kProbeInterval, options.stop_token)) return;
       CallMethod(transport, coordinator, kListLiveWorkers, nullptr, options);
+      if constexpr (kNeedsRenewals)
+        CallMethod(transport, coordinator, kRenewDelivery, request.attempt_id, options);
       last_probe_time = Clock::now();
     };
     const auto run_attempt = [&] {
+      if constexpr (kNeedsRenewals) request.attempt_id = EncodeHex(GenerateRandomBytes(16));
       CallWhileResponsive(call_method, probe_coordinator, std::max(timeout, kMinCallTimeout));
     };
     try {
@@ -266,7 +270,7 @@ std::vector<ApprovalReport> Client::Approve(const ApprovalRequest& request, Cloc
 }
 
 std::vector<std::vector<SizeBoundInfo>> Client::DescribeSizeBounds(const std::vector<QueryText>& queries) {
-  return state_->CallCompiler(kDescribeSizeBounds, queries);
+  return state_->CallCompiler(kDescribeSizeBounds, {queries});
 }
 
 std::vector<std::string> Client::Revoke(const std::vector<QueryText>& queries, const std::string& recipient,

@@ -152,9 +152,8 @@ SnapshotVersions SelectBatchVersions(const CoordinatorContext& context, const Ba
   return versions;
 }
 
-void CheckDeliveries(const CoordinatorContext& context, const BatchRequest& request,
-                     const SnapshotVersions& versions) {
-  if (const auto missing = ListMissingInputs(context, request, versions); !missing.empty())
+void CheckDeliveries(const BatchRequest& request, const std::vector<std::string>& missing) {
+  if (!missing.empty())
     throw UserError(
         fmt::format("deliveries for {} are missing: {}", request.business_date, fmt::join(missing, ", ")));
 }
@@ -199,7 +198,7 @@ BatchRecord MakeBatchRecord(const CoordinatorContext& context, const BatchReques
                     .absent_owners = request.absent_owners,
                     .counts_absent_inputs = true,
                     .compares_table_parts = true};
-  CheckDeliveries(context, request, batch.versions);
+  CheckDeliveries(request, ListMissingInputs(context, request, batch.versions));
   if (const auto owners = ListMeasuringOwners(context, &batch); !owners.empty())
     throw EnvironmentError(fmt::format("{}{}", kSizeBoundWaitMessage, fmt::join(owners, ", ")));
   if (context.federation.size_disclosure == SizeDisclosure::kApprovedQueries)
@@ -207,6 +206,8 @@ BatchRecord MakeBatchRecord(const CoordinatorContext& context, const BatchReques
   batch.fingerprint_seed = DeriveFingerprintSeed(batch);
   ScreenBatch(context, batch);
   for (bool is_final = false; !is_final;) is_final = PlanQueries(context, batch);
+  // The first check omits a query whose child process has failed.
+  CheckDeliveries(request, ListMissingInputs(context, batch));
   for (size_t index = 0; index < batch.queries.size(); ++index) {
     BatchQuery& query = batch.queries[index];
     if (!query.template_id.empty() && !query.awaited_owners.empty())
@@ -393,7 +394,7 @@ CatalogContent LoadRequestCatalog(const CoordinatorContext& context, const Batch
   context.log.CatchUp(kLogTimeout);
   CheckCarryOvers(context, request.absent_owners, request.queries, request.arguments);
   const SnapshotVersions versions = SelectBatchVersions(context, request);
-  CheckDeliveries(context, request, versions);
+  CheckDeliveries(request, ListMissingInputs(context, request, versions));
   return LoadCatalogContent(context, versions, context.log.GetIndex());
 }
 

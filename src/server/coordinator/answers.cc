@@ -147,6 +147,9 @@ void Answers::StoreOutcome(const LoggedBatch& batch, size_t query) {
   } catch (const std::exception& failure) {
     const std::scoped_lock lock(mutex_);
     stall_reason_ = fmt::format("the release of {} ({})", batch.record->queries[query].name, failure.what());
+    if (has_disk_error && unstored_keys_.insert(MakeKey(batch, query)).second)
+      spdlog::warn("event=answer_not_stored batch={} query={} cause={:?}", batch.record->batch_id, query,
+                   failure.what());
     // One file that cannot be read or written must not keep the coordinator from serving `purge` and other
     // commands.
     if (has_disk_error) return;

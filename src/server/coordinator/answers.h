@@ -82,6 +82,7 @@ class Answers {
   // The queries for which LoadAnswer has found that they need a rerun, by batch ID, until it is logged.
   std::map<std::string, std::set<size_t>> overflowed_queries_;
   std::string stall_reason_;
+  std::set<std::string> unstored_keys_;  // whose disk error has been logged
 };
 
 }  // namespace tercet

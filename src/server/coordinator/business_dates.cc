@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <utility>
+
 #include "server/coordinator/logged_catalog.h"
 #include "server/coordinator/query_inputs.h"
 
@@ -23,10 +25,9 @@ InputDates ListInputDates(const CoordinatorContext& context, const SnapshotVersi
   });
 }
 
-}  // namespace
-
-std::vector<std::string> ListMissingInputs(const CoordinatorContext& context, const BatchRequest& request,
-                                           const SnapshotVersions& versions) {
+std::map<std::string, std::vector<std::string>> GroupMissingInputsByTable(const CoordinatorContext& context,
+                                                                          const BatchRequest& request,
+                                                                          const SnapshotVersions& versions) {
   if (request.business_date.empty()) return {};
   const int64_t business_day = ParseIsoDate(request.business_date);
   InputDates dates = ListInputDates(context, versions);
@@ -42,12 +43,31 @@ std::vector<std::string> ListMissingInputs(const CoordinatorContext& context, co
           date.empty() ? "no earlier delivery with --as-of, or it was pruned" : "delivered for " + date));
     }
   }
+  return missing_by_table;
+}
+
+}  // namespace
+
+std::vector<std::string> ListMissingInputs(const CoordinatorContext& context, const BatchRequest& request,
+                                           const SnapshotVersions& versions) {
+  auto missing_by_table = GroupMissingInputsByTable(context, request, versions);
   std::vector<std::string> missing;
   if (missing_by_table.empty()) return missing;
   QueryArguments arguments = request.arguments;
   arguments.emplace("as_of", request.business_date);
   for (const std::string& table : ListRequestedTables(context.federation, request.queries, arguments))
     std::ranges::move(missing_by_table[table], std::back_inserter(missing));
+  return missing;
+}
+
+std::vector<std::string> ListMissingInputs(const CoordinatorContext& context, const BatchRecord& batch) {
+  auto missing_by_table = GroupMissingInputsByTable(
+      context, {.business_date = batch.business_date, .absent_owners = batch.absent_owners}, batch.versions);
+  std::vector<std::string> missing;
+  for (const size_t query : ListPlannedQueries(batch)) {
+    for (const std::string& table : batch.queries[query].tables)
+      std::ranges::copy(std::exchange(missing_by_table[table], {}), std::back_inserter(missing));
+  }
   return missing;
 }
 

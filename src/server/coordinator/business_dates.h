@@ -13,6 +13,9 @@ namespace tercet {
 std::vector<std::string> ListMissingInputs(const CoordinatorContext& context, const BatchRequest& request,
                                            const SnapshotVersions& versions);
 
+// Likewise for the tables that the compilation of the accepted queries of `batch` has found.
+std::vector<std::string> ListMissingInputs(const CoordinatorContext& context, const BatchRecord& batch);
+
 // Sets the dates of `status`, and warns of absent owners and of undeclared mixtures of dates.
 void DescribeInputs(const CoordinatorContext& context, const BatchRecord& batch, BatchStatus& status);
 

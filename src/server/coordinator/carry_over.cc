@@ -37,7 +37,10 @@ bool SelectsColumnsByArgument(const std::string& sql) {
 // A policy, and the database that binds queries under it.
 class PolicyBinder {
  public:
-  explicit PolicyBinder(Federation federation) : catalog_{std::move(federation)}, database_(catalog_) {}
+  explicit PolicyBinder(Federation federation)
+      : catalog_{std::move(federation)}, database_(catalog_), federation_without_rules_(catalog_.federation) {
+    for (auto& [name, table] : federation_without_rules_.tables) table.disclosure_rules.clear();
+  }
 
   const Federation& GetFederation() const { return catalog_.federation; }
 
@@ -47,7 +50,7 @@ class PolicyBinder {
     if (is_new) {
       CatchRefusal([&] {
         entry->second =
-            BindQuery(database_, catalog_.federation, BindExampleArguments({{"", sql}}, {})[0].sql)
+            BindQuery(database_, federation_without_rules_, BindExampleArguments({{"", sql}}, {})[0].sql)
                 .read_columns;
         if (!SelectsColumnsByArgument(sql)) return;
         for (auto& [table, columns] : *entry->second) {
@@ -62,6 +65,7 @@ class PolicyBinder {
  private:
   const Catalog catalog_;
   PublicDatabase database_;
+  Federation federation_without_rules_;  // KeepsApproval compares the columns of disclosure rules by name
   std::map<std::string, std::optional<ScannedColumns>> read_columns_;  // by text
 };
 

@@ -28,7 +28,8 @@ std::string MakeHistoryKey(const CoordinatorContext& context, const BatchQuery& 
   const std::set<std::string> texts = context.log.ReadState(
       [&](const LogState& state) { return state.GetApprovals().ListTemplateTexts(query.template_id); });
   try {
-    return texts.empty() ? query.template_id : ComputeCanonicalId(*texts.begin());
+    // A layout that another one's approval covers has an empty text, which sorts first.
+    return texts.empty() || texts.rbegin()->empty() ? query.template_id : ComputeCanonicalId(*texts.rbegin());
   } catch (const UserError&) {
     return query.template_id;  // only an earlier release accepts the template
   }

@@ -143,6 +143,18 @@ bool PinsOtherSnapshot(const LogState& state, const Approval& approval, const Sn
       });
 }
 
+// The texts of this organization's standing approvals.
+std::set<std::string> ListApprovedTexts(const CoordinatorContext& context) {
+  return context.log.ReadState([&](const LogState& state) {
+    std::set<std::string> texts;
+    for (const Approval* approval : state.GetApprovals().ListApprovals(context.federation.policy_hash)) {
+      if (approval->owner == context.organization && !approval->IsExpiredAt(std::time(nullptr)))
+        texts.insert(approval->query.sql);
+    }
+    return texts;
+  });
+}
+
 SizeNoise DrawNoise() {
   SizeNoise noise;
   FillRandomBytes(std::as_writable_bytes(std::span(&noise, 1)));
@@ -203,7 +215,8 @@ std::vector<SizePublisher::OwnStatistic> SizePublisher::ListOwnStatistics(
 
 std::vector<std::optional<uint64_t>> SizePublisher::RunJob(const CatalogContent& content,
                                                            const SnapshotVersions& versions,
-                                                           const std::vector<OwnStatistic>& statistics) {
+                                                           const std::vector<OwnStatistic>& statistics,
+                                                           const std::function<bool()>& is_obsolete) {
   const std::map<uint64_t, LoggedSnapshot> snapshots = ListReadableSnapshots(versions);
   SizeJobParameters parameters{.catalog = content,
                                .owner = context_.organization,
@@ -234,6 +247,7 @@ std::vector<std::optional<uint64_t>> SizePublisher::RunJob(const CatalogContent&
   const std::stop_callback forward_stop(context_.stop_token, [&] { job_stop.request_stop(); });
   const std::jthread watchdog([&](const std::stop_token& stop_token) {
     while (SleepFor(kWatchdogInterval, stop_token)) {
+      if (is_obsolete()) job_stop.request_stop();
       std::map<uint64_t, LoggedSnapshot> current = ListReadableSnapshots(versions);
       for (const auto& [version, list_id] : list_ids) {
         if (current[version].list_id != list_id) job_stop.request_stop();
@@ -254,7 +268,8 @@ std::vector<std::optional<uint64_t>> SizePublisher::RunJob(const CatalogContent&
 }
 
 void SizePublisher::MeasureBounds(const CatalogContent& content, const SnapshotVersions& versions,
-                                  const std::vector<OwnStatistic>& statistics) {
+                                  const std::vector<OwnStatistic>& statistics,
+                                  const std::function<bool()>& is_obsolete) {
   const std::string& owner = context_.organization;
   SizeBounds published = context_.log.ReadState(
       [&](const LogState& state) { return state.GetSizeRecords().SelectBounds(versions, state.GetIndex()); });
@@ -267,7 +282,7 @@ void SizePublisher::MeasureBounds(const CatalogContent& content, const SnapshotV
   }
   if (missing.empty()) return;
   const auto start_time = std::chrono::steady_clock::now();
-  const std::vector<std::optional<uint64_t>> counts = RunJob(content, versions, missing);
+  const std::vector<std::optional<uint64_t>> counts = RunJob(content, versions, missing, is_obsolete);
   for (size_t index = 0; index < missing.size(); ++index) {
     const OwnStatistic& statistic = missing[index];
     const uint64_t previous_bound = context_.log.ReadState(
@@ -354,7 +369,8 @@ std::string SizePublisher::PublishForVersions(const SnapshotVersions& versions,
     for (const std::string& sql : group) queries.insert(BindBusinessDate(sql, snapshots));
     const CatalogContent content = LoadListingCatalog(context_, versions, approved_versions);
     const std::vector<OwnStatistic> statistics = ListOwnStatistics(content, versions, queries);
-    MeasureBounds(content, versions, statistics);
+    MeasureBounds(content, versions, statistics,
+                  [&] { return !std::ranges::includes(ListApprovedTexts(context_), group); });
     for (const OwnStatistic& statistic : statistics) {
       const std::optional<uint64_t> bound = bounds_.at({statistic.id, statistic.versions});
       if (!bound || !published[statistic.id].emplace(owner, *bound).second) continue;
@@ -366,10 +382,12 @@ std::string SizePublisher::PublishForVersions(const SnapshotVersions& versions,
   return state_text;
 }
 
-std::vector<std::vector<SizeBoundInfo>> SizePublisher::DescribeBounds(const std::vector<QueryText>& queries) {
+std::vector<std::vector<SizeBoundInfo>> SizePublisher::DescribeBounds(const std::vector<QueryText>& queries,
+                                                                      const std::stop_token& stop_token) {
   if (queries.empty() || context_.federation.size_disclosure != SizeDisclosure::kApprovedQueries)
     return std::vector<std::vector<SizeBoundInfo>>(queries.size());
   const std::scoped_lock lock(mutex_);
+  const uint64_t start_index = context_.log.GetIndex();
   const SnapshotVersions versions = SelectVersions(context_);
   const CatalogContent content =
       LoadListingCatalog(context_, versions, context_.log.ReadState([&](const LogState& state) {
@@ -381,7 +399,12 @@ std::vector<std::vector<SizeBoundInfo>> SizePublisher::DescribeBounds(const std:
   for (const QueryText& query : queries) texts.push_back(BindBusinessDate(query.sql, snapshots));
   const std::vector<OwnStatistic> statistics =
       ListOwnStatistics(content, versions, {texts.begin(), texts.end()});
-  MeasureBounds(content, versions, statistics);
+  MeasureBounds(content, versions, statistics, [&] {
+    return stop_token.stop_requested() || context_.log.ReadState([&](const LogState& state) {
+      return GetDeliveryIndex(state, state.GetLatestVersions(context_.federation.policy_hash),
+                              context_.organization) > start_index;
+    });
+  });
   std::vector<std::vector<SizeBoundInfo>> infos(queries.size());
   for (size_t index = 0; index < queries.size(); ++index) {
     for (const OwnStatistic& statistic : statistics) {

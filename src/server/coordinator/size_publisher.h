@@ -2,6 +2,7 @@
 // has approved, and logs the bounds (docs/size_disclosure.md). All durable state is in the log.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <mutex>
 #include <set>
@@ -21,10 +22,12 @@ class SizePublisher {
 
   // Returns once the log has the bounds of the latest snapshots for all standing approvals, and those of each
   // earlier business date for the approvals that precede its delivery. Throws EnvironmentError if a snapshot
-  // is dropped in the meantime.
+  // is dropped, or an approval ends, in the meantime.
   void PublishBounds();
-  // By query: the bounds that an approval publishes, or has published. Logs nothing.
-  std::vector<std::vector<SizeBoundInfo>> DescribeBounds(const std::vector<QueryText>& queries);
+  // By query: the bounds that an approval publishes, or has published. Logs nothing. Throws EnvironmentError
+  // after a stop request or a new snapshot of this organization.
+  std::vector<std::vector<SizeBoundInfo>> DescribeBounds(const std::vector<QueryText>& queries,
+                                                         const std::stop_token& stop_token);
 
  private:
   using OwnerVersions = std::map<std::string, uint64_t>;  // by table
@@ -44,11 +47,13 @@ class SizePublisher {
   // The statistics of `queries` that this organization can bound more tightly than its manifests do.
   std::vector<OwnStatistic> ListOwnStatistics(const CatalogContent& content, const SnapshotVersions& versions,
                                               const std::set<std::string>& queries) const;
-  // Sets the entries of `bounds_` for `statistics`, from the log if it has them.
+  // Sets the entries of `bounds_` for `statistics`, from the log if it has them. Throws EnvironmentError once
+  // `is_obsolete`, which another thread polls, returns true.
   void MeasureBounds(const CatalogContent& content, const SnapshotVersions& versions,
-                     const std::vector<OwnStatistic>& statistics);
+                     const std::vector<OwnStatistic>& statistics, const std::function<bool()>& is_obsolete);
   std::vector<std::optional<uint64_t>> RunJob(const CatalogContent& content, const SnapshotVersions& versions,
-                                              const std::vector<OwnStatistic>& statistics);
+                                              const std::vector<OwnStatistic>& statistics,
+                                              const std::function<bool()>& is_obsolete);
   // By version: this organization's private snapshots among `versions` that are neither dropped nor lost.
   std::map<uint64_t, LoggedSnapshot> ListReadableSnapshots(const SnapshotVersions& versions) const;
 

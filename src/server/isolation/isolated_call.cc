@@ -18,6 +18,7 @@
 #include <map>
 #include <mutex>
 #include <system_error>
+#include <utility>
 #include <variant>
 
 #include "common/child_process.h"
@@ -28,11 +29,14 @@ namespace tercet {
 namespace {
 
 using nlohmann::json;
+using Clock = std::chrono::steady_clock;
 
 constexpr int kEnvironmentFailureStatus = 127;  // also the status of a failed exec and of the dynamic loader
 constexpr std::chrono::milliseconds kPollInterval{3};
 constexpr size_t kReceiveBufferBytes = 64 << 10;
 constexpr size_t kMaxCachedCount = 4096;
+constexpr std::chrono::minutes kCachedErrorLifetime{5};  // the machine may have been at fault
+constexpr std::chrono::seconds kMaxCountedInterval{1};   // a pause of this process is no time of the child
 #ifdef __SANITIZE_ADDRESS__
 constexpr uint64_t kMemoryOverheadFactor = 4;  // red zones, shadow memory and the quarantine of freed blocks
 #else
@@ -108,7 +112,8 @@ class ChildChannel {
 int WaitWithinLimits(ChildProcess& child, ChildChannel& channel, const IsolationLimits& limits,
                      const std::stop_token& stop_token) {
   const ProgressWatch::Scope scope(ProgressWatch::FindCurrentWatch(), child.GetProcessId());
-  const auto deadline = std::chrono::steady_clock::now() + limits.timeout;
+  Clock::time_point poll_time = Clock::now();
+  Clock::duration elapsed{};
   while (true) {
     if (const std::optional<int> status = child.PollWaitStatus()) return *status;
     // Until its exec, the child has the memory of its parent.
@@ -117,7 +122,9 @@ int WaitWithinLimits(ChildProcess& child, ChildChannel& channel, const Isolation
       throw IsolatedCallError(fmt::format("needs more than {} MiB of memory", limits.resident_mib),
                               /*is_timeout=*/false);
     }
-    if (std::chrono::steady_clock::now() > deadline) FailTimeLimit(limits.timeout);
+    const Clock::time_point now = Clock::now();
+    elapsed += std::min<Clock::duration>(now - std::exchange(poll_time, now), kMaxCountedInterval);
+    if (elapsed > limits.timeout) FailTimeLimit(limits.timeout);
     channel.TransferBytes(kPollInterval);
     if (stop_token.stop_requested()) throw EnvironmentError("the node is stopping");
   }
@@ -196,26 +203,30 @@ json CallIsolated(const IsolatedFunction& function, const json& request, const I
 
 json CallIsolatedCached(const IsolatedFunction& function, const json& request, const IsolationLimits& limits,
                         const std::stop_token& stop_token) {
-  using Outcome = std::variant<json, IsolatedCallError>;
+  using Outcome =
+      std::variant<json, std::pair<IsolatedCallError, Clock::time_point>>;  // an error has an expiry time
   static std::mutex mutex;
   static std::map<std::string, Outcome> outcomes;
   std::string bytes(function.name);
   json::to_msgpack(request, bytes);
   const std::string key = ComputeSha256(bytes);
   std::unique_lock lock(mutex);
+  if (const auto* failure = outcomes.contains(key) ? std::get_if<1>(&outcomes.at(key)) : nullptr;
+      failure != nullptr && Clock::now() >= failure->second)
+    outcomes.erase(key);
   if (!outcomes.contains(key)) {
     lock.unlock();
     Outcome outcome;
     try {
       outcome = CallIsolated(function, request, limits, stop_token);
     } catch (const IsolatedCallError& error) {
-      outcome.emplace<IsolatedCallError>(error);
+      outcome.emplace<1>(error, Clock::now() + kCachedErrorLifetime);
     }
     lock.lock();
     if (outcomes.size() >= kMaxCachedCount) outcomes.clear();
     outcomes.emplace(key, std::move(outcome));
   }
-  if (const auto* error = std::get_if<IsolatedCallError>(&outcomes.at(key))) throw IsolatedCallError(*error);
+  if (const auto* failure = std::get_if<1>(&outcomes.at(key))) throw IsolatedCallError(failure->first);
   return std::get<json>(outcomes.at(key));
 }
 

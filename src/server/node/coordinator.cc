@@ -193,8 +193,9 @@ class Coordinator : public Node {
       CheckPendingApprovals(context_, request.queries, request.recipient);
       return ApproveQueries(context_, request);
     });
-    ServeWhenReady(kDescribeSizeBounds, [this](const std::vector<QueryText>& queries) {
-      return size_publisher_.DescribeBounds(queries);
+    ServeWhenReady(kDescribeSizeBounds, [this](const SizeBoundRequest& request) {
+      const DeliveryTracker::Attempt attempt(deliveries_, {.attempt_id = request.attempt_id});
+      return size_publisher_.DescribeBounds(request.queries, attempt.GetStopToken());
     });
     ServeWhenReady(kPublishSizeBounds, [this](NoBody) { size_publisher_.PublishBounds(); });
     ServeWhenReady(kRevoke,
