@@ -496,9 +496,14 @@ LoggedBatch& LogState::GetBatch(const std::string& batch_id) {
 
 void LogState::UpdateUnfinishedBatches(const LogEntry& entry, LoggedBatch& batch) {
   if (batch.finish_time == 0) {
-    last_relevant_indexes_[batch.record->recipient] = entry.position.index;
+    // The late end of a batch must not show the entries of a later policy to a former member.
+    const auto extend_prefix = [&](const std::string& organization) {
+      if (!policy_changes_.IsExcluded(organization))
+        last_relevant_indexes_[organization] = entry.position.index;
+    };
+    extend_prefix(batch.record->recipient);
     for (const auto& [table, parts] : batch.record->versions) {
-      for (const auto& [owner, version] : parts) last_relevant_indexes_[owner] = entry.position.index;
+      for (const auto& [owner, version] : parts) extend_prefix(owner);
     }
   }
   if (batch.IsFinished()) {

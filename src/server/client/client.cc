@@ -65,17 +65,33 @@ struct Client::State {
     return successor.has_value();
   }
 
+  // Whether the coordinator refuses a request at once, as one does that is down or catching up.
+  bool HasCoordinatorRestarted() {
+    const Clock::time_point start_time = Clock::now();
+    try {
+      CallMethod(transport, coordinator, kListLiveWorkers, nullptr, {.timeout = 2 * kStatusTimeout});
+      return false;
+    } catch (const EnvironmentError&) {
+      return Clock::now() - start_time < kStatusTimeout;
+    }
+  }
+
   // Repeats `function` while it throws EnvironmentError, until `deadline`; by default, until `timeout` after
-  // the first failure.
+  // the first failure. If `is_watched`, `function` throws StallError for a silent coordinator, so a long
+  // attempt that ends with the coordinator's loss was working until then, and the timeout starts again.
   template <typename Function>
-  auto RetryCall(const Function& function, std::optional<Clock::time_point> deadline = std::nullopt) const {
+  auto RetryCall(const Function& function, std::optional<Clock::time_point> deadline = std::nullopt,
+                 bool is_watched = false) {
     while (true) {
+      const Clock::time_point start_time = Clock::now();
       try {
         return function();
       } catch (const StallError&) {
         throw;
       } catch (const EnvironmentError&) {
-        if (!deadline) deadline = Clock::now() + timeout;
+        if (!deadline ||
+            (is_watched && Clock::now() - start_time > kMinCallTimeout && HasCoordinatorRestarted()))
+          deadline = Clock::now() + timeout;
         if (Clock::now() >= *deadline) throw;
       }
       std::this_thread::sleep_for(kRetryInterval);
@@ -126,7 +142,7 @@ struct Client::State {
       const Clock::time_point deadline =
           (probe_time - start_time > kMinCallTimeout ? probe_time : start_time) + timeout;
       if (Clock::now() >= deadline) throw;
-      RetryCall(run_attempt, deadline);
+      RetryCall(run_attempt, deadline, /*is_watched=*/true);
     }
     return response;
   }
@@ -226,7 +242,8 @@ std::vector<AddedSnapshot> Client::AddSnapshots(const std::vector<AddSnapshotReq
   }
   SnapshotDelivery delivery(state_->transport, state_->coordinator, std::move(imports), state_->timeout,
                             start_time);
-  std::vector<AddedSnapshot> snapshots = state_->RetryCall([&] { return delivery.RunAttempt(); });
+  std::vector<AddedSnapshot> snapshots =
+      state_->RetryCall([&] { return delivery.RunAttempt(); }, std::nullopt, /*is_watched=*/true);
   if (!requests.empty() && !requests.front().is_dry_run) state_->WaitForSizeBounds();
   return snapshots;
 }
