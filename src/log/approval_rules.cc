@@ -5,34 +5,37 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "log/absence_rules.h"
 
 namespace tercet {
 namespace {
 
 using Objection = std::optional<std::string>;
 
-// Whether the runs have the same arguments, and read the same snapshots of the recipient.
-bool HasEqualRecipientInputs(const QueryRun& left, const QueryRun& right) {
-  const auto select_inputs = [&](const QueryRun& run) {
-    return SelectRunInputs(run, right.GetQuery(), run.batch->record->recipient);
-  };
-  return left.GetQuery().arguments == right.GetQuery().arguments &&
-         select_inputs(left) == select_inputs(right);
-}
-
 // Whether a run after `approval` needed its consent, on any snapshots: one consent permits one answer.
-// Another owner may have approved the query as `other_query`, under other IDs.
-bool IsConsentUsed(const LogState& state, const Approval& approval, ApprovedQuery other_query = {}) {
+// Another owner may have approved the query as `other_query`, under other IDs. `batch` selects the rules.
+bool IsConsentUsed(const LogState& state, const BatchRecord& batch, const Approval& approval,
+                   ApprovedQuery other_query = {}) {
   other_query.earlier_ids.merge(approval.query.ListIds());
   const auto has_owner = [&](const QueryRun& run) {
     return state.ListOwners(*run.batch->record, run.GetQuery()).contains(approval.owner);
   };
   for (const auto& [inputs, runs] : state.ListRunHistories(other_query, approval.recipient)) {
     const bool is_own = inputs.begin()->second.contains(approval.owner);
+    if (is_own && batch.compares_table_parts && approval.terms.allows_changed_inputs) continue;
     for (auto run = runs.begin() + 1; run != runs.end(); ++run) {
       if (run->batch->log_index <= approval.base_index) continue;
+      const BatchRecord& record = *run->batch->record;
+      if (!is_own && batch.compares_table_parts) {
+        if (!ListSubtractableRuns(state, {runs.begin(), run}, record, run->GetQuery(), approval.owner,
+                                  inputs.begin()->second.begin()->first)
+                 .empty())
+          return true;
+        continue;
+      }
       const auto is_equivalent = [&](const QueryRun& earlier) {
-        return is_own ? HasEqualRecipientInputs(earlier, *run) : has_owner(earlier) == has_owner(*run);
+        return is_own ? HasEqualRecipientInputs(earlier, record, run->GetQuery())
+                      : has_owner(earlier) == has_owner(*run);
       };
       if (std::none_of(runs.begin(), run, is_equivalent)) return true;
     }
@@ -86,7 +89,10 @@ class ApprovalCheck {
   Objection CheckPinnedVersions() const {
     for (const auto& [table, parts] : approval_.query.required_versions) {
       for (const auto& [owner, version] : parts) {
-        if (FindVersion(batch_.versions, table, owner) == version) continue;
+        const std::optional<uint64_t> read_version = FindVersion(batch_.versions, table, owner);
+        if (read_version == version ||
+            (!read_version && batch_.compares_table_parts && query_.absent_owners.contains(owner)))
+          continue;
         return fmt::format(
             "for these input versions: the approval pins snapshot {} of {}; pass --snapshot, or each must "
             "run "
@@ -179,7 +185,8 @@ class ApprovalCheck {
     };
     return run.batch->log_index <= approval_.base_index &&
            std::ranges::all_of(SelectInputs(batch_, query_, batch_.recipient), is_known) &&
-           (format_ < 3 || (approval_.query.consents_to_changed_inputs && !IsConsentUsed(state_, approval_)));
+           (format_ < 3 ||
+            (approval_.query.consents_to_changed_inputs && !IsConsentUsed(state_, batch_, approval_)));
   }
 
   Objection CheckRecipientInputs(const std::vector<QueryRun>& runs) const {
@@ -207,32 +214,21 @@ class ApprovalCheck {
   const SnapshotVersions inputs_;
 };
 
-// Answers with and without an owner, on the same snapshots of another owner of its tables, differ by exactly
-// its contribution. It consents to the second answer by approving after the first.
+// An owner consents to answers both with and without its data by approving after the first.
 void AddAbsenceObjections(const LogState& state, const BatchRecord& batch, const BatchQuery& query,
                           const Approval& other_approval, int format,
                           std::map<std::string, std::string>& objections) {
   const std::vector<QueryRun> runs = state.ListRuns(other_approval, batch, query);
-  const std::set<std::string> present_owners = state.ListOwners(batch, query);
-  const auto list_owners = [&](const QueryRun& run) {
-    return state.ListOwners(*run.batch->record, run.GetQuery());
-  };
-  if (std::ranges::find(runs, present_owners, list_owners) != runs.end()) return;
-  for (const QueryRun& run : runs) {
-    std::vector<std::string> owners;
-    std::ranges::set_symmetric_difference(list_owners(run), present_owners, std::back_inserter(owners));
-    for (const std::string& owner : owners) {
-      const BatchRecord& complete_batch = present_owners.contains(owner) ? batch : *run.batch->record;
-      const auto is_shared = [&](const std::string& table) {
-        return FindVersion(complete_batch.versions, table, owner) &&
-               FindVersion(batch.versions, table, other_approval.owner);
-      };
-      if (std::ranges::none_of(query.tables, is_shared)) continue;
+  std::set<std::string> owners = state.ListOwners(batch, query);
+  for (const QueryRun& run : runs) owners.merge(state.ListOwners(*run.batch->record, run.GetQuery()));
+  for (const std::string& owner : owners) {
+    for (const QueryRun& run : ListSubtractableRuns(state, runs, batch, query, owner, other_approval.owner)) {
       const Approval* approval = state.GetApprovals().FindApproval(
           owner, ComputeApprovalHash(query), batch.recipient, batch.policy_hash, format);
-      const bool has_consent = approval != nullptr && approval->base_index >= run.batch->log_index &&
-                               (format < 3 || (approval->query.consents_to_absence &&
-                                               !IsConsentUsed(state, *approval, other_approval.query)));
+      const bool has_consent =
+          approval != nullptr && approval->base_index >= run.batch->log_index &&
+          (format < 3 || (approval->query.consents_to_absence &&
+                          !IsConsentUsed(state, batch, *approval, other_approval.query)));
       if (owner == batch.recipient || has_consent) continue;
       objections.emplace(
           owner,
@@ -264,6 +260,11 @@ SnapshotVersions SelectRunInputs(const QueryRun& run, const BatchQuery& query,
   BatchQuery reader{.tables = query.tables};
   std::erase_if(reader.tables, [&](const std::string& table) { return !batch.versions.contains(table); });
   return SelectInputs(batch, reader, organization);
+}
+
+bool HasEqualRecipientInputs(const QueryRun& run, const BatchRecord& batch, const BatchQuery& query) {
+  return run.GetQuery().arguments == query.arguments &&
+         SelectRunInputs(run, query, batch.recipient) == SelectInputs(batch, query, batch.recipient);
 }
 
 std::map<std::string, std::string> ListObjections(const LogState& state, const BatchRecord& batch,

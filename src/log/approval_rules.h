@@ -20,6 +20,10 @@ SnapshotVersions SelectInputs(const BatchRecord& batch, const BatchQuery& query,
 SnapshotVersions SelectRunInputs(const QueryRun& run, const BatchQuery& query,
                                  const std::string& organization);
 
+// Whether `run` has the arguments of `query`, and reads the recipient's snapshots that `query` does in
+// `batch`.
+bool HasEqualRecipientInputs(const QueryRun& run, const BatchRecord& batch, const BatchQuery& query);
+
 // For each owner of a table that `query` reads whose approval does not cover it in `batch` at `unix_time`:
 // why, and how the owner can consent. The versions of `batch` must exist. Applies the rules of
 // `entry_format`. Without it, the batch is not yet logged, and a pruned snapshot supersedes earlier ones too;

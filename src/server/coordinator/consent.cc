@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "log/absence_rules.h"
 #include "log/approval_rules.h"
 #include "log/batch_names.h"
 #include "server/coordinator/release_history.h"
@@ -51,18 +52,63 @@ class ConsentReview {
       if (std::ranges::any_of(runs, [&](const QueryRun& run) { return has_owner(run) != is_complete; }))
         continue;
       if (is_complete && !IsAbsenceExpected()) continue;
-      return fmt::format(
-          "Approving now permits a second answer {} the data of {}, on the snapshots of the other owners "
-          "that batch {} "
-          "or an earlier one read. Their difference is the contribution of {}.",
-          is_complete ? "without" : "with", approval_.owner,
-          GetBatchName(state_, approval_.owner, *runs.back().batch), approval_.owner);
+      return FormatAbsenceNotice(is_complete ? "without" : "with", runs.back());
     }
-    return std::nullopt;
+    return DescribeChangedParts();
   }
 
  private:
   using Runs = std::vector<QueryRun>;
+
+  std::string FormatAbsenceNotice(std::string_view change, const QueryRun& run) const {
+    return fmt::format(
+        "Approving now permits a second answer {0} the data of {1}, on the snapshots of the other owners "
+        "that batch {2} or an earlier one read. Their difference is the contribution of {1}.",
+        change, approval_.owner, GetBatchName(state_, approval_.owner, *run.batch));
+  }
+
+  // The batch of `run`, in which the approving owner has private parts of exactly the tables that it has in
+  // `versions`. std::nullopt if that changes no table of the query.
+  std::optional<BatchRecord> ReplaceOwnParts(const QueryRun& run, const SnapshotVersions& versions) const {
+    BatchRecord batch{.recipient = approval_.recipient,
+                      .versions = run.batch->record->versions,
+                      .compares_table_parts = true};
+    for (const std::string& table : run.GetQuery().tables) {
+      const std::optional<uint64_t> old_version = FindVersion(batch.versions, table, approval_.owner);
+      if (const std::optional<uint64_t> version = FindVersion(versions, table, approval_.owner)) {
+        batch.versions[table].emplace(approval_.owner, *version);
+      } else if (old_version && !state_.GetSnapshots().at(*old_version).record->IsPublic()) {
+        batch.versions[table].erase(approval_.owner);
+      }
+    }
+    if (batch.versions == run.batch->record->versions) return std::nullopt;
+    return batch;
+  }
+
+  // An earlier run that the recipient can be expected to repeat with other parts of the approving owner.
+  std::optional<std::string> DescribeChangedParts() const {
+    std::vector<SnapshotVersions> expected_versions = {MakeBatch("").versions};
+    if (IsAbsenceExpected()) expected_versions.emplace_back();
+    for (const auto& [inputs, runs] : state_.ListRunHistories(approval_.query, approval_.recipient)) {
+      const std::string& other_owner = inputs.begin()->second.begin()->first;
+      if (other_owner == approval_.owner || !IsRetained(inputs)) continue;
+      for (const QueryRun& run : runs | std::views::reverse) {
+        for (const SnapshotVersions& versions : expected_versions) {
+          const std::optional<BatchRecord> batch = ReplaceOwnParts(run, versions);
+          if (!batch ||
+              ListSubtractableRuns(state_, runs, *batch, run.GetQuery(), approval_.owner, other_owner)
+                  .empty())
+            continue;
+          if (!state_.ListOwners(*batch, run.GetQuery()).contains(approval_.owner))
+            return FormatAbsenceNotice("without", run);
+          const bool had_part =
+              state_.ListOwners(*run.batch->record, run.GetQuery()).contains(approval_.owner);
+          return FormatAbsenceNotice(had_part ? "with more or fewer tables of" : "with", run);
+        }
+      }
+    }
+    return std::nullopt;
+  }
 
   bool IsRetained(const SnapshotVersions& inputs) const {
     return std::ranges::none_of(
