@@ -31,6 +31,8 @@ constexpr uint64_t kMaxFooterRows = 8;
 constexpr uint64_t kMinRowsOfUnlabeledTotal = 4;
 // Likewise for a row that has a text, unless it has a fraction and alone leaves some column empty.
 constexpr uint64_t kMinRowsOfUnknownLabel = 10;
+// DuckDB's planning time grows faster than the number of aggregates, so each query checks a few columns.
+constexpr size_t kColumnsPerQuery = 8;
 // Of a total from the sum.
 constexpr double kMaxRelativeDeviation = 0.05;
 
@@ -130,9 +132,37 @@ class TotalFinder {
     if (!has_label_ || (!is_sparse && format_.total_row != "skip")) return {};
     // Few round numbers, such as the bounds 30, 60, 90 and 180, often end with their sum.
     if (!has_many_rows && !(has_gap_ && HasFraction())) return {};
+    if (!MayEndWithNonzeroSum()) return {};
     const bool has_own_number = HasOwnNumber();
     if ((has_own_number && !(has_gap_ && has_many_rows)) || !HasStrongSum()) return {};
     return {row_count_, (is_sparse && !has_own_number) || IsInvalidAsData(), !has_gap_};
+  }
+
+  // A necessary condition for HasStrongSum, at a fraction of its cost. It is true if a column may have
+  // separators of thousands, which a plain cast misreads.
+  bool MayEndWithNonzeroSum() const {
+    const SqlRow row = ReadLastRow();
+    std::vector<std::string> checks;
+    for (const size_t column : std::views::keys(layout_.column_fields)) {
+      if (!IsNumberType(table_.columns[column].type) || IsNull(row[column])) continue;
+      const auto& text = std::get<std::string>(row[column]);
+      if (text.find_first_of("123456789") == std::string::npos) continue;
+      const auto format_cast = [](const std::string& value) {
+        return fmt::format("TRY_CAST(replace({}, ',', '.') AS DOUBLE)", value);
+      };
+      const std::string name = GetPositionalName(column);
+      checks.push_back(
+          fmt::format("count({1}) < count({0}) OR bool_or({0} LIKE '%.___' OR {0} LIKE '%,___') OR "
+                      "abs(sum({1}) - 2 * {2}) <= 1e-6 * abs({2})",
+                      name, format_cast(name), format_cast(QuoteString(text))));
+    }
+    for (size_t first = 0; first < checks.size(); first += kColumnsPerQuery) {
+      const std::vector group(checks.begin() + first,
+                              checks.begin() + std::min(first + kColumnsPerQuery, checks.size()));
+      if (IsSet(QueryRows(fmt::format("SELECT {} FROM {}", JoinSql(group, " OR "), rows_))[0][0]))
+        return true;
+    }
+    return false;
   }
 
   // Whether a number of the last row has one or two decimal digits that are not zero.
@@ -353,9 +383,7 @@ class TotalFinder {
     return name;
   }
 
-  // DuckDB's planning time grows faster than the number of aggregates, so each query checks a few columns.
   Sums FindSums(const std::string& candidates) const {
-    constexpr size_t kColumnsPerQuery = 8;
     std::vector<size_t> columns;
     for (const size_t column : std::views::keys(layout_.column_fields)) {
       if (IsNumberType(table_.columns[column].type)) columns.push_back(column);

@@ -787,6 +787,17 @@ TEST(CsvConversionTest, FindsAnExactSumUnderAnyLabel) {
   EXPECT_THAT(ReadCsv(columns, rows + posting, {.total_row = "skip"}), HasSubstr("remove it"));
 }
 
+TEST(CsvConversionTest, FindsATrailerInAnySpelling) {
+  for (const auto& [amount, total] : std::vector<std::pair<std::string, std::string>>{
+           {"150,25", "1502,50"}, {"150,25", "1.502,50"}, {"150", "1.500"}, {"(150.25)", "(1,502.50)"}}) {
+    std::string content = "name;amount\n";
+    for (int row = 0; row < 10; ++row) content += fmt::format("A{};{}\n", row, amount);
+    EXPECT_THAT(ReadCsv("name VARCHAR, amount DECIMAL(9,2)", content + fmt::format("Razem;{}\n", total)),
+                HasSubstr("line 12 looks like a total"))
+        << total;
+  }
+}
+
 TEST(CsvConversionTest, SkipsATotalOfFewRowsWhoseLabelHasTwoWords) {
   const auto read_rows = [](const std::string& rows) {
     return ReadCsv("name VARCHAR, amount INTEGER", "name,amount\n" + rows, {.total_row = "skip"});
