@@ -18,7 +18,7 @@ The last row is what those reports ask for: a maximum is a row's value by defini
 **Failed attempt.** A prototype treated every test that can select a few values of a protected string like one of the unique key. It refused `WHERE name = 'X'`, and none of the 2,216 accepted combinations of a report and a policy.
 It was dropped because it equally refuses the total of one city or of `purpose LIKE '%salary%'`, which run today, while a filter on an amount and a day still selects one row. The only remedy, adding the column to `keys`, would permit grouping by it.
 
-Further forms are refused since bugs 218 and 249 to 252.
+Further forms are refused since bugs 218 and 249 to 252. Bugs 517, 534 and 535 each leave a form with the text of an ordinary report.
 
 Conditions that imply a small group without testing its count, such as `min(id) = max(id)`, also pass. Refusing them would gain nothing, since a query may output `count(*)` beside its sum.
 

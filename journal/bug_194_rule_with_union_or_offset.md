@@ -14,8 +14,14 @@
 
 **Open.** Two lists in a joined table that differ by one customer; adjacent thresholds of an amount or a date; a call that selects by a name or a joined column; a union that is grouped by a name.
 Each has the text of an ordinary report: the first that of totals per sector of a register without a `unique` key. Only the rows tell them apart.
-A test on shares would have to compare the contributors of all pairs of groups, and three groups can still isolate one (A + B - C). Judging all linear combinations of an answer is a new protocol; it was not implemented.
 Counting the contributors on each side of every predicate, or withholding a union's groups for every column, would cover names. By argument, it would also remove rows of ordinary reports that the released version answers, as bugs 219 and 429 did for a few columns.
+
+**Failed attempts** at the overlapping lists:
+
+| Prototype | Result |
+| --- | --- |
+| Refuse groups by a recipient's table that is joined by the contributor without a `unique` key | It refuses the test's query. It also refused 3 of 3 ordinary totals per sector: over a plain register, one with validity intervals, and one reduced by `DISTINCT ON`. No declaration helps the last two |
+| In DuckDB: release a group if `min_count` contributors are in no other group, or if each of its contributors shares its set of groups with that many | It stops two lists and A + B - C, and keeps all 20 sectors of 5,000 customers if 2% have a second one. It silently removes 60 of 60 totals per sector and year if 2% change their sector each year |
 
 **Tests.** `joined_series.rule_with_*`, `rule_differencing.totals_without_each_contributor` and `DisclosureRulesTest`. `rule_limits.totals_of_overlapping_lists` is expected to fail.
 

@@ -168,6 +168,11 @@ void ContributorTests::TraceNode(const PlanPtr& node) {
     CollectTests(expression, keeps_matches,
                  node == aggregate_ && !ContainsEqual(aggregate->groups, expression), visited);
     can_fail_ |= CanFail(expression);
+    if (join == nullptr && !keeps_matches) continue;
+    for (const ExpressionPtr& conjunct : SplitConjunction(expression)) {
+      if (IsColumn(conjunct) || IsCallOf(conjunct, {Function::kOr, Function::kNot}))
+        compound_conjuncts_.push_back(conjunct);
+    }
   }
 }
 
@@ -385,7 +390,28 @@ bool ContributorTests::CanSeparateContributors(const Test& test) const {
   return !IsOrderComparison(predicate) || predicate->arguments[0]->type.kind == TypeKind::kVarchar;
 }
 
+bool ContributorTests::CanSwitchIdentifierTest(const ExpressionPtr& expression) const {
+  const LeafColumns columns = TraceValue(expression);
+  if (!ReadsSeries(expression) || std::ranges::find_first_of(columns, identifiers_) == columns.end())
+    return false;
+  return std::ranges::any_of(columns, [&](const LeafColumn& column) {
+    const auto limits_band = [&](const Test& test) {
+      return std::ranges::count(TraceValue(test.predicate), column.leaf, &LeafColumn::leaf) > 0 &&
+             IsBandLimit(test);
+    };
+    return series_.contains(column.leaf) &&
+           std::ranges::count(joined_, column.leaf, &LeafColumn::leaf) == 0 &&
+           std::ranges::none_of(tests_, limits_band);
+  });
+}
+
 bool ContributorTests::HasOverlappingGroups() const {
+  const auto switches_test = [&](const ExpressionPtr& expression) {
+    return CanSwitchIdentifierTest(expression);
+  };
+  if (std::ranges::any_of(compound_conjuncts_, switches_test) ||
+      std::ranges::any_of(std::get<Aggregate>(aggregate_->op).groups, switches_test))
+    return true;
   // Arithmetic can replace a comparison, as in sign(customer - k).
   const auto combines_identifier = [&](const ExpressionPtr& calculation) {
     ColumnSet operands;

@@ -72,6 +72,8 @@ class ContributorTests {
   // Whether `predicate` is IS NOT NULL of a value that a series alone selects from a row, as in UNPIVOT.
   bool TestsUnpivotedValue(const ExpressionPtr& predicate) const;
   bool CanSeparateContributors(const Test& test) const;
+  // Whether a series can decide if `expression` depends on an identifier, as in `k = 0 OR customer <> 7`.
+  bool CanSwitchIdentifierTest(const ExpressionPtr& expression) const;
   // Whether `expression` reads `selected_columns`, or applies constants to the rule's column.
   bool SelectsContributors(const ExpressionPtr& expression, const ColumnSet& selected_columns,
                            std::set<ExpressionPtr>& visited) const;
@@ -91,7 +93,8 @@ class ContributorTests {
   ColumnSet scan_copies_;                          // the columns that equal one of the scan
   ColumnSet contributor_values_;                   // computed from `contributors_`, outside of predicates
   std::vector<Test> tests_;
-  std::vector<ExpressionPtr> calculations_;  // the operations that are no predicates
+  std::vector<ExpressionPtr> compound_conjuncts_;  // those that are a column, an OR or a NOT
+  std::vector<ExpressionPtr> calculations_;        // the operations that are no predicates
   std::set<ExpressionPtr> exclusions_;  // the tests of the conjuncts `a <> b`, `a > 0` and `a NOT IN (...)`
   LeafColumns grouped_;
   LeafColumns identifiers_;           // the rule's column, the unique keys, and what equals them

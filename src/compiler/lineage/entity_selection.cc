@@ -4,7 +4,9 @@
 
 #include "common/error.h"
 #include "compiler/lineage/column_cardinality.h"
+#include "compiler/lineage/filtered_leaf.h"
 #include "compiler/lineage/output_lineage.h"
+#include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
 #include "plan/public_database.h"
 
@@ -52,11 +54,60 @@ ScannedColumns ListNarrowedPublicTables(const PlanPtr& plan, PlanAnalyzer& analy
   return tables;
 }
 
+// Whether `values` lack some, but at most kFewValuesBound, of the values of one of the public `columns`.
+bool OmitsFewValues(const std::set<SqlValue>& values, const ScannedColumns& columns, const Catalog& catalog) {
+  for (const auto& [table, indexes] : columns) {
+    for (const size_t index : indexes) {
+      if (HasFewValues(catalog, {table, index})) continue;
+      std::set<SqlValue> omitted;
+      for (const SqlRow& row : catalog.public_rows.at(table)) {
+        if (!IsNull(row[index]) && !values.contains(row[index])) omitted.insert(row[index]);
+      }
+      if (!omitted.empty() && omitted.size() <= kFewValuesBound) return true;
+    }
+  }
+  return false;
+}
+
+// The public tables of which the joins in `plan` that keep unmatched rows match all but a few values.
+ScannedColumns ListNearlyExcludedTables(const PlanPtr& plan, PlanAnalyzer& analyzer) {
+  const Catalog& catalog = analyzer.GetCatalog();
+  ScannedColumns tables;
+  std::set<SqlValue> all_excluded_values;
+  for (const PlanPtr& node : ListNodes(plan)) {
+    const auto* join = node->GetIf<Join>();
+    if (join == nullptr || join->type == JoinType::kInner || join->type == JoinType::kSemi) continue;
+    for (size_t side = join->type == JoinType::kFull ? 0 : 1; side < 2; ++side) {
+      const PlanPtr& input = node->inputs[side];
+      if (analyzer.GetPlacement(input).placement != Placement::kPublic || CanHaveFewRows(input, analyzer))
+        continue;
+      const std::vector<ExpressionPtr> keys =
+          GetEquiJoinKeys(join->condition, input, node->inputs[1 - side]).left;
+      if (keys.empty()) continue;
+      ScannedColumns columns = ListScannedColumns(input);
+      std::set<SqlValue> values;
+      try {
+        for (const SqlRow& row :
+             analyzer.GetDatabase().EvaluatePlan(lineage::SelectDistinctValues(input, keys)))
+          values.insert(row.begin(), row.end());
+      } catch (const UserError&) {
+        tables.merge(columns);
+        continue;
+      }
+      if (join->type > JoinType::kFull) all_excluded_values.insert(values.begin(), values.end());
+      if (OmitsFewValues(values, columns, catalog) || OmitsFewValues(all_excluded_values, columns, catalog))
+        tables.merge(columns);
+    }
+  }
+  return tables;
+}
+
 }  // namespace
 
 bool CanSelectEntity(const SizeStatistic& statistic, PlanAnalyzer& analyzer) {
   const Catalog& catalog = analyzer.GetCatalog();
-  const ScannedColumns narrowed_tables = ListNarrowedPublicTables(statistic.relation, analyzer);
+  ScannedColumns narrowed_tables = ListNarrowedPublicTables(statistic.relation, analyzer);
+  narrowed_tables.merge(ListNearlyExcludedTables(statistic.relation, analyzer));
   const Federation& federation = catalog.federation;
   const auto has_many_values = [&](const ColumnReference& column) {
     return !narrowed_tables.contains(column.table) && !HasFewValues(catalog, column);

@@ -13,8 +13,9 @@ namespace tercet {
 //     short prefix or a small remainder;
 //   - a few values of a many-valued BIGINT column, which may be an undeclared identifier; or
 //   - a few values of any many-valued column of a table with one row per entity, if the relation has a join.
-// A public table of which the relation keeps few rows counts as constants. A join with any other one is a
-// test of its key if the key is computed, or if a condition on the joined rows reads another of its columns.
+// A public table of which the relation keeps few rows, or excludes all but a few values, counts as constants.
+// A join with any other one is a test of its key if the key is computed, or if a condition on the joined rows
+// reads another of its columns.
 bool CanSelectEntity(const SizeStatistic& statistic, PlanAnalyzer& analyzer);
 
 }  // namespace tercet

@@ -171,6 +171,23 @@ TEST(DisclosureRulesTest, RefusesGroupsThatDifferByAChosenContributor) {
     ExpectRefusal(sql, "overlapping groups");
 }
 
+TEST(DisclosureRulesTest, RefusesASeriesThatSwitchesATestOfTheContributor) {
+  for (const std::string rows :
+       {"(SELECT unnest([0, CASE WHEN bank_id = 1 THEN 2 ELSE 1 END]) AS k FROM loans)",
+        "(SELECT CASE WHEN j = 0 THEN 0 WHEN bank_id = 1 THEN 2 ELSE 1 END AS k FROM loans, range(2) t(j))",
+        "loans, range(2) t(k) WHERE k = 0 OR bank_id <> 1",
+        "loans, range(2) t(k) WHERE NOT (k = 1 AND bank_id = 1)",
+        "(SELECT k, k = 0 OR bank_id <> 1 AS is_kept FROM loans, range(2) t(k)) WHERE is_kept"})
+    ExpectRefusal("SELECT k, count(*) FROM " + rows + " GROUP BY k", "overlapping groups");
+  for (const std::string rows :
+       {"(SELECT unnest(['all', currency]) AS k FROM loans WHERE bank_id <> 1)",
+        "loans, range(2) t(k) WHERE k = 0 AND bank_id <> 1",
+        "(SELECT if(bank_id <= 3, -1, low) AS k FROM loans JOIN (VALUES (0, 9), (10, 9999)) t(low, high) ON "
+        "days_past_due BETWEEN low AND high)"})
+    EXPECT_THAT(QueryUnderRule("SELECT k, count(*) FROM " + rows + " GROUP BY k"), testing::Not(IsEmpty()))
+        << rows;
+}
+
 TEST(DisclosureRulesTest, KeepsBandsScenariosAndPairsOfContributors) {
   for (const std::string sql :
        {"SELECT k, count(*) FROM loans, range(0, 60, 30) t(k) WHERE days_past_due >= k GROUP BY k",

@@ -1,0 +1,31 @@
+"""No size is measured under an anti join that leaves one customer of a public table."""
+
+from public_selection_in_join import check_equal_bounds
+from support import Federation
+
+
+def case_not_in(federation: Federation) -> None:
+    """The subquery lists all customers but one."""
+    check_equal_bounds(
+        federation, "WHERE customer NOT IN (SELECT customer FROM customers WHERE NOT is_watched)"
+    )
+
+
+def case_anti_join(federation: Federation) -> None:
+    """The same selection as an anti join."""
+    check_equal_bounds(federation, "ANTI JOIN (FROM customers WHERE NOT is_watched) USING (customer)")
+
+
+def case_two_exclusions(federation: Federation) -> None:
+    """Each subquery lists half of the other customers. The first half has no loans."""
+    others = "(SELECT customer FROM customers WHERE NOT is_watched AND parent {} 1000)"
+    check_equal_bounds(
+        federation, f"WHERE customer NOT IN {others.format('<')} AND customer NOT IN {others.format('>=')}"
+    )
+
+
+def case_missing_outer_match(federation: Federation) -> None:
+    """The same selection as an outer join."""
+    check_equal_bounds(
+        federation, "LEFT JOIN (FROM customers WHERE NOT is_watched) USING (customer) WHERE threshold IS NULL"
+    )
