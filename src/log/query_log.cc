@@ -41,7 +41,7 @@ nlohmann::json QueryLog::HandleRequest(const std::string& sender, const MessageT
     return sequencer.CommitStatement(request);
   }
   if (type.name == kFollowLog.name) {
-    const FollowResponse response = GetSequencer().ReadCommitted(request);
+    FollowResponse response = GetSequencer().ReadCommitted(request);
     if (!response.entries.empty()) CheckMembership(sender, response.entries.back().position.index);
     return response;
   }

@@ -29,6 +29,8 @@ struct UserServices {
   std::function<Catalog(const BatchRequest&)> load_catalog;
   // See MatchApprovedQuery.
   std::function<BatchRequest(const BatchRequest&, const BoundStatement&)> match_approved_query;
+  // See CheckPendingAcceptance.
+  std::function<void(const std::vector<QueryText>&)> check_pending_acceptance;
 };
 
 }  // namespace tercet

@@ -105,6 +105,12 @@ class ChildChannel {
   std::string response_;
 };
 
+// Unlike an exceeded limit, a crash is cheap to repeat, so it is not cached.
+class ChildCrashError : public IsolatedCallError {
+ public:
+  using IsolatedCallError::IsolatedCallError;
+};
+
 [[noreturn]] void FailTimeLimit(std::chrono::seconds limit) {
   throw IsolatedCallError(fmt::format("needs more than {} s", limit.count()), /*is_timeout=*/true);
 }
@@ -140,7 +146,7 @@ void CheckWaitStatus(int status, const IsolationLimits& limits) {
           : std::ranges::count(std::array{SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT}, signal_number) > 0;
   const std::string description = "the process that evaluates it " + DescribeWaitStatus(status);
   if (!is_crash) throw EnvironmentError("cannot check the query: " + description);
-  throw IsolatedCallError(fmt::format("recurses too deeply ({})", description), /*is_timeout=*/false);
+  throw ChildCrashError(fmt::format("recurses too deeply ({})", description), /*is_timeout=*/false);
 }
 
 json CallInChild(const json& call, const IsolationLimits& limits, const std::stop_token& stop_token) {
@@ -219,6 +225,8 @@ json CallIsolatedCached(const IsolatedFunction& function, const json& request, c
     Outcome outcome;
     try {
       outcome = CallIsolated(function, request, limits, stop_token);
+    } catch (const ChildCrashError&) {
+      throw;
     } catch (const IsolatedCallError& error) {
       outcome.emplace<1>(error, Clock::now() + kCachedErrorLifetime);
     }

@@ -54,7 +54,7 @@ nlohmann::json CallIsolated(const IsolatedFunction& function, const nlohmann::js
                             const IsolationLimits& limits, const std::stop_token& stop_token = {});
 
 // CallIsolated for a small result that depends only on `request`. The process remembers recent results and
-// IsolatedCallErrors, so that a client's retry continues where its last attempt timed out. Thread-safe.
+// exceeded limits, so that a client's retry continues where its last attempt timed out. Thread-safe.
 nlohmann::json CallIsolatedCached(const IsolatedFunction& function, const nlohmann::json& request,
                                   const IsolationLimits& limits, const std::stop_token& stop_token = {});
 

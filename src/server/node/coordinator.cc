@@ -296,7 +296,10 @@ class Coordinator : public Node {
         .match_approved_query =
             require_readiness([this](const BatchRequest& request, const BoundStatement& statement) {
               return MatchApprovedQuery(context_, request, statement);
-            })};
+            }),
+        .check_pending_acceptance = [this](const std::vector<QueryText>& queries) {
+          CheckPendingAcceptance(context_, queries, context_.organization);
+        }};
   }
 
   BatchStatus SubmitBatch(const BatchRequest& request) {
