@@ -20,9 +20,6 @@ constexpr double kMaxUnmeasuredTotalLength = 4 * kMaxUnmeasuredLength;
 // Of the text of a number or a date.
 constexpr double kMaxScalarLength = 64;
 constexpr double kUnboundedLength = std::numeric_limits<double>::infinity();
-// Specifiers of printf or format whose width or precision has five or more digits, or is an argument.
-constexpr const char* kWideSpecifier = R"((%[^a-zA-Z%]*|\{[^}]*)[0-9]{5})";
-constexpr const char* kDynamicSpecifier = R"(%[^a-zA-Z%]*\*|\{[^}]*\{)";
 constexpr double kMaxNarrowWidth = 10'000;
 // Of a DOUBLE with all its digits and separators, and a precision below 100.
 constexpr double kMaxPlainNumberLength = 512;
@@ -42,6 +39,30 @@ bool HasVariableLength(const SqlType& type) {
 
 bool IsFormatting(const ExpressionPtr& call) {
   return IsCallOf(call, {Function::kFormat, Function::kPrintf});
+}
+
+// Match a specifier whose width or precision has three or more digits, has five or more, or is an argument.
+struct SpecifierPatterns {
+  std::string long_width;
+  std::string wide;
+  std::string dynamic;
+  std::regex long_width_regex;
+  std::regex wide_or_dynamic_regex;
+};
+
+SpecifierPatterns MakeSpecifierPatterns(const std::string& prefix, const std::string& dynamic) {
+  const std::string long_width = prefix + "[0-9]{3}";
+  const std::string wide = prefix + "[0-9]{5}";
+  return {long_width, wide, dynamic, std::regex(long_width), std::regex(wide + "|" + dynamic)};
+}
+
+// A doubled opening character is literal text.
+const SpecifierPatterns& GetSpecifierPatterns(const ExpressionPtr& call) {
+  static const SpecifierPatterns kOfPrintf =
+      MakeSpecifierPatterns("(^|[^%])(%%)*%[^a-zA-Z%]*", R"((^|[^%])(%%)*%[^a-zA-Z%]*\*)");
+  static const SpecifierPatterns kOfFormat =
+      MakeSpecifierPatterns(R"((^|[^{])(\{\{)*\{([^{}][^}]*)?)", R"((^|[^{])(\{\{)*\{[^{}][^}]*\{)");
+  return call->function == Function::kPrintf ? kOfPrintf : kOfFormat;
 }
 
 // Infinite unless the time of `call` can grow with the product of the lengths of its first two operands.
@@ -107,13 +128,14 @@ ExpressionPtr MeasureOperand(const ExpressionPtr& operand) {
 // An upper bound on the bytes that the widths in the format of `call` add.
 ExpressionPtr MeasurePadding(const ExpressionPtr& call) {
   const std::vector<ExpressionPtr>& operands = call->arguments;
-  const auto has_specifier = [&](const char* pattern) {
-    return SuppressErrors(MakePredicate(Function::kRegexpMatches,
-                                        {operands[0], MakeConstant(std::string(pattern), kVarcharType)}));
+  const SpecifierPatterns& patterns = GetSpecifierPatterns(call);
+  const auto has_specifier = [&](const std::string& pattern) {
+    return SuppressErrors(
+        MakePredicate(Function::kRegexpMatches, {operands[0], MakeConstant(pattern, kVarcharType)}));
   };
   const auto field_count = static_cast<double>(operands.size() - 1);
   const ExpressionPtr narrow_widths =
-      MakeCase({has_specifier("[0-9]{3}"), MakeReal(kMaxNarrowWidth * field_count),
+      MakeCase({has_specifier(patterns.long_width), MakeReal(kMaxNarrowWidth * field_count),
                 MakeReal(kMaxPlainNumberLength * field_count)});
   ExpressionPtr dynamic_widths = narrow_widths;
   // The last operand of printf is no width.
@@ -121,8 +143,8 @@ ExpressionPtr MeasurePadding(const ExpressionPtr& call) {
     if (operands[index]->type.kind == TypeKind::kInteger)
       dynamic_widths = Apply(Function::kAdd, dynamic_widths, MeasureOperand(operands[index]));
   }
-  return MakeCase({has_specifier(kWideSpecifier), MakeReal(kUnboundedLength),
-                   has_specifier(kDynamicSpecifier), dynamic_widths, narrow_widths});
+  return MakeCase({has_specifier(patterns.wide), MakeReal(kUnboundedLength), has_specifier(patterns.dynamic),
+                   dynamic_widths, narrow_widths});
 }
 
 // An upper bound on the bytes by which the result of `call` exceeds its operands. Null if only Growth has
@@ -254,7 +276,8 @@ std::vector<PlanPtr> MeasureBytePairs(const PlanPtr& rows, const ExpressionPtr& 
                      MakeReal(0)});
   };
   const ExpressionPtr pair_count = count_pairs(is_evaluated, 1);
-  std::vector<PlanPtr> plans = {LimitBytePairs(rows, pair_count, GetMaxBytePairs(call))};
+  std::vector<PlanPtr> plans;
+  plans.push_back(LimitBytePairs(rows, pair_count, GetMaxBytePairs(call)));
   if (const ExpressionPtr rescans = TestRegexRescans(call)) {
     plans.push_back(
         LimitBytePairs(rows, MakeCase({is_evaluated, count_pairs(SuppressErrors(rescans), 0), MakeReal(0)}),
@@ -410,14 +433,13 @@ double StringMeasurements::BoundLength(const ExpressionPtr& expression,
   double length = std::max(total_length * factor, max_length);
   double counted_length = length;  // omits widths below 100
   if (IsFormatting(expression)) {
-    static const std::regex kLongWidth("[0-9]{3}");
-    static const std::regex kPattern(std::string(kWideSpecifier) + "|" + kDynamicSpecifier);
+    const SpecifierPatterns& patterns = GetSpecifierPatterns(expression);
     const auto* format = std::get_if<std::string>(&expression->arguments[0]->value);
     const bool is_narrow = format != nullptr && format->size() <= kMaxInspectedFormatLength &&
-                           !std::regex_search(*format, kPattern);
+                           !std::regex_search(*format, patterns.wide_or_dynamic_regex);
     length =
         is_narrow ? length + kMaxNarrowWidth * static_cast<double>(lengths.size() - 1) : kUnboundedLength;
-    if (is_narrow && std::regex_search(*format, kLongWidth)) counted_length = length;
+    if (is_narrow && std::regex_search(*format, patterns.long_width_regex)) counted_length = length;
   }
   if (unmeasured_calls_.contains(expression)) return length;
   if (length > kMaxUnmeasuredLength || unmeasured_length_ + counted_length > kMaxUnmeasuredTotalLength) {
