@@ -153,6 +153,7 @@ constexpr std::array kPasses = {
     Pass{"normalize_date_bands", NormalizeDateBands},
     kPushFilters,
     kInline,
+    Pass{"push_large_expressions", PushLargeExpressions, PassKind::kHeuristic, kNormalization},
     Pass{"separate_small_groups", SeparateSmallGroups, PassKind::kRequired},
     Pass{"decompose_calls", DecomposeCalls, PassKind::kRequired},
     Pass{"enumerate_attributes", EnumerateAttributes},

@@ -64,6 +64,23 @@ class ExpressionPusher {
     return MapArguments(expression, [&](const ExpressionPtr& argument) { return Push(argument, is_strict); });
   }
 
+  // For an operator with one input.
+  ExpressionPtr PushLargeParts(const ExpressionPtr& expression) {
+    if (CanRelocate(expression) || GetColumns(expression).empty()) return expression;
+    PlanPtr& input = inputs_.front();
+    const auto has_failing_source = [&](ColumnId column) {
+      return CanFailAfterInlining(input, MakeColumn(FindColumn(input, column)));
+    };
+    if (expression->type.kind != TypeKind::kOther && !ContainsCallOf(expression, Function::kFinishAverage) &&
+        !ContainsCallOf(expression, Function::kTry) && !CanRaiseError(expression, input, context_.analyzer) &&
+        !HasWideArithmetic(expression, input, context_.analyzer) &&
+        std::ranges::none_of(GetColumns(expression), has_failing_source)) {
+      if (const ExpressionPtr pushed = PushInto(input, expression, PushScope::kUngroupedOperators))
+        return SimplifyWithBounds(pushed, context_.analyzer.GetColumnBounds(input), context_);
+    }
+    return MapArguments(expression, [&](const ExpressionPtr& argument) { return PushLargeParts(argument); });
+  }
+
   // Moves the guard of a join's `operand` into a filter on its input. A guard would hide the comparison from
   // the planning of the join.
   ExpressionPtr MoveGuardIntoInput(const ExpressionPtr& operand) {
@@ -358,6 +375,16 @@ PlanPtr PushFailingExpressions(const PlanPtr& plan, PassContext& context) {
         return pushed != node && node->GetIf<Aggregate>() != nullptr ? CountFailedRows(pushed, context)
                                                                      : pushed;
       });
+}
+
+PlanPtr PushLargeExpressions(const PlanPtr& plan, PassContext& context) {
+  return context.RewriteSecretNodes<Project>(plan, [&](const PlanPtr& node, const Project&, PassContext&) {
+    BarrierPushes barrier_pushes;
+    ExpressionPusher pusher(node->inputs, /*moves_only_failing=*/false, barrier_pushes, context);
+    Operator op = MapExpressions(
+        node->op, [&](const ExpressionPtr& expression) { return pusher.PushLargeParts(expression); });
+    return pusher.GetInputs() == node->inputs ? node : RebuildNode(node, std::move(op), pusher.GetInputs());
+  });
 }
 
 }  // namespace tercet

@@ -14,5 +14,9 @@ PlanPtr PushExpressions(const PlanPtr& plan, PassContext& context);
 // Moves only the subexpressions that can fail or overflow, so that the passes that follow may move the others
 // freely.
 PlanPtr PushFailingExpressions(const PlanPtr& plan, PassContext& context);
+// Moves only the subexpressions of secret projections that are too large to be inlined and raise no error.
+// Each becomes a column, so that a chain of them neither grows nor stops pre-aggregation
+// (substitution_size.h).
+PlanPtr PushLargeExpressions(const PlanPtr& plan, PassContext& context);
 
 }  // namespace tercet
