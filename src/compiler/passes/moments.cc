@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cmath>
 #include <limits>
 
 #include "compiler/passes/fixed_point_sums.h"
@@ -198,24 +197,6 @@ ExpressionPtr Raise(const ExpressionPtr& base, double exponent) {
   return MakeRealFunction(Function::kPow, {base, MakeReal(exponent)});
 }
 
-// pow(weight, 3) for the weight 1 / `count`, with the C library's result for the small counts whose power it
-// does not round to the nearest DOUBLE.
-ExpressionPtr CubeWeight(const ExpressionPtr& weight, const ExpressionPtr& count) {
-  constexpr int kMaxListedCount = 4096;
-  std::vector<ExpressionPtr> branches;
-  for (int row_count = 1; row_count <= kMaxListedCount; ++row_count) {
-    const mpq_class base(1.0 / row_count);
-    const mpq_class exact = base * base * base;
-    const double power = std::pow(1.0 / row_count, 3);
-    const double neighbour = std::nextafter(power, exact > power ? 2 : 0);
-    if (abs(exact - neighbour) > abs(exact - power)) continue;
-    branches.push_back(MakePredicate(Function::kEqual, {count, MakeInteger(row_count)}));
-    branches.push_back(MakeReal(power));
-  }
-  branches.push_back(Raise(weight, 3));
-  return branches.size() == 1 ? branches.front() : MakeCase(std::move(branches));
-}
-
 // Whether `call` adds so many equal fractions that its sums depend on the order of the additions. Their
 // variance is then a rounding error, and so is each quotient by it.
 ExpressionPtr TestRepeatedValue(const AggregateCall& call, const ExpressionPtr& count,
@@ -265,8 +246,7 @@ ExpressionPtr DecomposeShape(const AggregateCall& call, CallRewriter& rewriter) 
   ExpressionPtr moment =
       Subtract(add_sum(MultiplyAll({square, square})), MultiplyAll({MakeReal(4), cube_sum, sum, weight}));
   moment = Add(moment, MultiplyAll({MakeReal(6), square_sum, sum, sum, weight, weight}));
-  moment = Subtract(moment, MultiplyAll({MakeReal(3), Raise(sum, 4),
-                                         is_integer ? CubeWeight(weight, count) : Raise(weight, 3)}));
+  moment = Subtract(moment, MultiplyAll({MakeReal(3), Raise(sum, 4), Raise(weight, 3)}));
   const ExpressionPtr excess =
       Subtract(Divide(MultiplyAll({weight, moment, shift_count(1)}), MultiplyAll({variance, variance})),
                MultiplyAll({MakeReal(3), shift_count(-1)}));
