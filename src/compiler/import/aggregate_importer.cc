@@ -53,6 +53,8 @@ ImportedAggregate ImportOrderedCall(const Json& json, AggregateCall call, std::v
   ExpressionPtr& value = call.arguments.front();
   if (call.function == Function::kStringAgg || call.function == Function::kList) {
     // With DISTINCT, the sort key must be the argument, which the binder has cast to VARCHAR.
+    // For a NULL separator, the binder has replaced the argument by NULL.
+    if (call.is_distinct && IsNullConstant(value)) order.clear();
     if (call.is_distinct && !order.empty()) value = order.front().expression;
     if (call.function == Function::kStringAgg)
       call.arguments.push_back(MakeConstant(json.at("function_data").value("separator", ""), kVarcharType));
