@@ -84,27 +84,74 @@ bool UsesSortKey(const AggregateCall& call) {
                                call.function == Function::kStringAgg);
 }
 
-std::string PrintWithSortKey(AggregateCall call) {
+// The SQL of the parts of a call for which UsesSortKey holds.
+struct SortedCall {
+  std::string key;
+  std::string value;
+  std::string filter;
+};
+
+SortedCall PrintSortedCall(AggregateCall call) {
   Strings items;
   for (const SortKey& key : DetachOrder(call)) {
     items.push_back(fmt::format("{}, '{} NULLS {}'", PrintExpression(key.expression),
                                 key.is_descending ? "DESC" : "ASC", key.are_nulls_first ? "FIRST" : "LAST"));
   }
-  const std::string key = items.empty() ? "0" : fmt::format("create_sort_key({})", JoinWithCommas(items));
-  const std::string value = PrintExpression(call.arguments.front());
-  const std::string filter =
-      call.filter ? fmt::format(" FILTER (WHERE {})", PrintExpression(call.filter)) : "";
+  return {items.empty() ? "0" : fmt::format("create_sort_key({})", JoinWithCommas(items)),
+          PrintExpression(call.arguments.front()),
+          call.filter ? fmt::format(" FILTER (WHERE {})", PrintExpression(call.filter)) : ""};
+}
+
+// The result of the list or string_agg `call`, whose values are `field` of the sorted list `rows`.
+std::string PrintListResult(const AggregateCall& call, const std::string& rows, const std::string& field) {
+  const std::string list = fmt::format("list_transform({}, lambda e: e.{})", rows, field);
+  return call.function == Function::kList ? list
+                                          : fmt::format("list_aggregate({}, 'string_agg', {})", list,
+                                                        PrintExpression(call.arguments.at(1)));
+}
+
+std::string PrintWithSortKey(const AggregateCall& call) {
+  const auto [key, value, filter] = PrintSortedCall(call);
   if (call.function == Function::kFirst) {
     // arg_min_null drops the sign of a FLOAT -0.0. The select list casts the result back.
     const bool is_float = call.arguments.front()->type.name == "FLOAT";
     return fmt::format("arg_min_null({}, {}){}", is_float ? fmt::format("CAST({} AS DOUBLE)", value) : value,
                        key, filter);
   }
-  const std::string list =
-      fmt::format("list_transform(list_sort(list({{k: {}, v: {}}}){}), lambda e: e.v)", key, value, filter);
-  return call.function == Function::kList ? list
-                                          : fmt::format("list_aggregate({}, 'string_agg', {})", list,
-                                                        PrintExpression(call.arguments.at(1)));
+  return PrintListResult(call, fmt::format("list_sort(list({{k: {}, v: {}}}){})", key, value, filter), "v");
+}
+
+// Calls with one order have the values of all in their sort key, so separate states would take quadratic
+// memory. For each such set of `calls`, this replaces the first one's item by an aggregate of all their
+// values, and the others' by NULL. It replaces their `results`, which name the items, by their values.
+void MergeSortedCalls(const std::map<size_t, const AggregateCall*>& calls, Strings& items, Strings& results) {
+  std::map<std::tuple<bool, std::string, std::string>, std::vector<size_t>> sets;
+  for (const auto& [index, call] : calls) {
+    const SortedCall sorted = PrintSortedCall(*call);
+    sets[{call->function == Function::kFirst, sorted.key, sorted.filter}].push_back(index);
+  }
+  for (const auto& [common, indexes] : sets) {
+    if (indexes.size() < 2) continue;
+    const auto& [is_first, key, filter] = common;
+    const std::string name = results[indexes.front()];
+    Strings fields;
+    for (const size_t index : indexes) {
+      const ExpressionPtr& value = calls.at(index)->arguments.front();
+      const std::string field = fmt::format("v{}", index);
+      // Within a struct, arg_min_null drops the sign of -0.0 and of NaN. The select list casts the bits back.
+      const bool needs_bits = is_first && (value->type == kDoubleType || value->type.name == "FLOAT");
+      const std::string text = PrintExpression(value);
+      fields.push_back(fmt::format(
+          "{}: {}", field,
+          needs_bits ? fmt::format("CAST(CAST({} AS {}) AS BIT)", text, value->type.name) : text));
+      items[index] = "NULL";
+      results[index] = is_first ? fmt::format("struct_extract({}, '{}')", name, field)
+                                : PrintListResult(*calls.at(index), name, field);
+    }
+    items[indexes.front()] =
+        is_first ? fmt::format("arg_min_null({{{}}}, {}){}", JoinWithCommas(fields), key, filter)
+                 : fmt::format("list_sort(list({{k: {}, {}}}){})", key, JoinWithCommas(fields), filter);
+  }
 }
 
 std::string PrintWithOrderBy(AggregateCall call) {
@@ -474,7 +521,9 @@ class PlanPrinter {
     Strings ordinals;
     for (size_t index = 0; index < items.size(); ++index) ordinals.push_back(std::to_string(index + 1));
     std::string source = inputs[0];
+    std::map<size_t, const AggregateCall*> sorted_calls;  // by index in `items`
     for (const AggregateCall& call : aggregate.calls) {
+      if (UsesSortKey(call) && !ForcesOrderBy(call)) sorted_calls[items.size()] = &call;
       if (ForcesOrderBy(call)) {
         items.push_back(PrintWithOrderBy(call));
       } else if (!sources_.uses_sorted_lists || !call.is_reproducible || aggregate.groups.empty()) {
@@ -491,8 +540,15 @@ class PlanPrinter {
         items.push_back(fmt::format("any_value({})", name));
       }
     }
-    return fmt::format("{} FROM {} GROUP BY {}", PrintSelectList(items, node.columns), source,
-                       ordinals.empty() ? "()" : JoinWithCommas(ordinals));
+    const std::string clauses =
+        fmt::format("FROM {} GROUP BY {}", source, ordinals.empty() ? "()" : JoinWithCommas(ordinals));
+    Strings names(items.size());
+    for (size_t index = 0; index < names.size(); ++index) names[index] = fmt::format("item{}", index);
+    Strings results = names;
+    MergeSortedCalls(sorted_calls, items, results);
+    if (results == names) return fmt::format("{} {}", PrintSelectList(items, node.columns), clauses);
+    return fmt::format("{} FROM (SELECT {} {}) AS l({})", PrintSelectList(results, node.columns),
+                       JoinWithCommas(items), clauses, JoinWithCommas(names));
   }
 
   static std::string PrintOperator(const Window& window, const PlanNode& node, const Strings& inputs) {
