@@ -5,7 +5,9 @@ from support import ALLOW_ROWS, Federation, check_rows
 
 def case_times_and_intervals(federation: Federation) -> None:
     """The hour and the days of each row add up to 10."""
-    federation.start_nodes("CREATE TABLE t (k INTEGER, x INTEGER);", '[tables.t]\nowners = ["b"]\n' + ALLOW_ROWS)
+    federation.start_nodes(
+        "CREATE TABLE t (k INTEGER, x INTEGER);", '[tables.t]\nowners = ["b"]\n' + ALLOW_ROWS
+    )
     federation.load_table("b", "t", "SELECT range % 2 AS k, range AS x FROM range(10)")
     rows = "SELECT k, 10 - x AS y, make_time(x, 0, 0) AS start, INTERVAL 1 DAY * (10 - x) AS duration FROM t"
     for output in (
