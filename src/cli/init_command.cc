@@ -215,11 +215,18 @@ void CopyPolicy(Federation policy, const InitOptions& options) {
   if (fs::exists(path)) {
     const Federation existing = LoadFederation(path);
     needs_write = existing.policy_hash != policy.policy_hash;
-    if (needs_write && (fs::exists(marker) || has_unknown_copies)) {
+    // A command that is repeated for its keys may name a file that has since become a draft.
+    const bool changes_keys = options.renews_certificates || !options.revoked_names.empty();
+    if (needs_write && (fs::exists(marker) || has_unknown_copies || (changes_keys && !is_return))) {
       std::cerr << fmt::format(
           "warning: kept {}, whose policy differs from --policy; to replace it, delete it first\n",
           path.string());
       return;
+    }
+    if (needs_write) {
+      std::cerr << fmt::format(
+          "warning: replaced the policy in {}; the nodes run it from their next start, without a vote\n",
+          path.string());
     }
     for (auto& [name, organization] : policy.organizations) {
       const auto known = existing.organizations.find(name);

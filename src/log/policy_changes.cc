@@ -64,7 +64,9 @@ void PolicyChanges::ApplyRecord(const LogEntry& entry, const CarryOverRecord& re
   history.policy_index = entry.position.index;
   history.replaced_hashes.erase(record.policy_hash);
   if (author == parties_[0] && record.is_settled) members_ = record.organizations;
-  if (record.organizations == members_) active_members_ = members_;
+  // Another member may install the adopted file while the batches of the earlier policy still run.
+  if (record.organizations == members_ && std::ranges::count(parties_, author) > 0)
+    active_members_ = members_;
   // A vote must not outlast the policy that it would change.
   if (const auto vote = votes_.find(author); vote != votes_.end() && record.is_settled &&
                                              vote->second.previous_hash != record.policy_hash &&

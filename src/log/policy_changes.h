@@ -69,7 +69,7 @@ class PolicyChanges {
   bool HasLeft(const std::string& organization) const {
     return !members_.empty() && !members_.contains(organization);
   }
-  // Whether `organization` has left, and a member already runs the policy without it. From then on, entries
+  // Whether `organization` has left, and a party already runs the policy without it. From then on, entries
   // may hold what that policy shows only to its members.
   bool IsExcluded(const std::string& organization) const {
     return HasLeft(organization) && !active_members_.empty() && !active_members_.contains(organization);
@@ -97,7 +97,7 @@ class PolicyChanges {
   std::map<std::string, PolicyRecord> votes_;
   std::map<std::string, History> histories_;  // by organization
   std::set<std::string> members_;             // empty until the first change
-  std::set<std::string> active_members_;      // `members_` at the last carry-over to a policy with those
+  std::set<std::string> active_members_;  // `members_` at a party's last carry-over to a policy with those
   bool has_changes_ = false;
 };
 

@@ -49,7 +49,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BatchRecord, batch_id, request_h
                                                 index_builders, counts_absent_inputs, compares_table_parts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BatchAliasRecord, batch_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PublishedSize, statistic_id, tables, bound)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SizeRecord, versions, sizes, base_index)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SizeRecord, versions, sizes, base_index, policy_hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoredOutput, query, attempt_id, rounds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputRecord, batch_id, outputs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TerminationRecord, batch_id, queries, failure)

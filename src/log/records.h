@@ -291,6 +291,7 @@ struct SizeRecord {
   std::map<std::string, uint64_t> versions;  // the author's latest snapshots, by table
   std::vector<PublishedSize> sizes;
   uint64_t base_index = 0;
+  std::string policy_hash;  // which determines the queries' statistics; empty in earlier records
 };
 
 using Record = std::variant<SnapshotRecord, DropRecord, ApprovalRecord, RevocationRecord, BatchRecord,

@@ -50,12 +50,13 @@ uint64_t SizeRecords::GetLargestBound(const std::string& owner, const std::strin
 }
 
 bool SizeRecords::IsMeasured(const std::string& owner, const SnapshotVersions& versions,
-                             uint64_t approval_index) const {
+                             uint64_t approval_index, const std::string& policy_hash) const {
   const std::map<std::string, uint64_t> owner_versions = SelectOwnerVersions(versions, owner);
   return records_.contains(owner) &&
          std::ranges::any_of(
              records_.at(owner) | std::views::values | std::views::reverse, [&](const SizeRecord& record) {
-               return record.base_index >= approval_index && record.versions == owner_versions;
+               return record.base_index >= approval_index && record.versions == owner_versions &&
+                      (record.policy_hash.empty() || record.policy_hash == policy_hash);
              });
 }
 

@@ -20,8 +20,10 @@ class SizeRecords {
   SizeBounds SelectBounds(const SnapshotVersions& versions, uint64_t log_index) const;
   // The largest bound of the statistic that `owner` has published for any snapshot; 0 if there is none.
   uint64_t GetLargestBound(const std::string& owner, const std::string& statistic_id) const;
-  // True if `owner` has measured its snapshots among `versions` for all its approvals up to `approval_index`.
-  bool IsMeasured(const std::string& owner, const SnapshotVersions& versions, uint64_t approval_index) const;
+  // True if `owner` has measured its snapshots among `versions` for all its approvals up to `approval_index`,
+  // under `policy_hash`.
+  bool IsMeasured(const std::string& owner, const SnapshotVersions& versions, uint64_t approval_index,
+                  const std::string& policy_hash) const;
 
  private:
   std::map<std::string, std::map<uint64_t, SizeRecord>> records_;  // by owner, then log index

@@ -74,8 +74,10 @@ std::string DescribeMissingReplicas(const LoggedSnapshot& snapshot, uint64_t ver
   const std::string& snapshot_id = snapshot.record->snapshot_id;
   const std::string name = fmt::format("snapshot {} of {}", version, snapshot.record->table);
   if (health.lost_snapshot_ids.contains(snapshot_id)) {
-    return fmt::format("{} has lost a segment: add its files again, then run `tercet snapshot drop {}`", name,
-                       version);
+    return fmt::format(
+        "{} has lost a segment: add its files again, then run `tercet snapshot drop {}`; for --append or "
+        "--replace, drop it first",
+        name, version);
   }
   return fmt::format(
       "{} has a segment with {} of {} replicas: start the missing workers, or their replacements", name,

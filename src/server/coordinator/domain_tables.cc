@@ -59,6 +59,20 @@ CatalogContent LoadDomainTables(const CoordinatorContext& context, SnapshotRepli
   return content;
 }
 
+std::vector<std::string> DescribeLostDomainValuesAfterPolicyChange(const CoordinatorContext& context,
+                                                                   const SnapshotRecord& next) {
+  const auto previous = context.log.ReadState([&](const LogState& state) {
+    std::shared_ptr<const SnapshotRecord> latest;
+    for (const auto& [version, snapshot] : state.GetSnapshots()) {
+      if (!snapshot.is_dropped && snapshot.record->table == next.table && snapshot.record->IsPublic())
+        latest = snapshot.record;
+    }
+    return latest;
+  });
+  if (previous == nullptr || previous->column_names.empty()) return {};
+  return DescribeLostDomainValues(context.federation, *previous, next);
+}
+
 std::vector<std::string> DescribeLostDomainValues(const Federation& federation,
                                                   const SnapshotRecord& previous,
                                                   const SnapshotRecord& next) {
@@ -66,7 +80,13 @@ std::vector<std::string> DescribeLostDomainValues(const Federation& federation,
   for (const auto& [name, table] : federation.tables) {
     for (const ColumnDefinition& column : table.columns) {
       if (!column.domain_source || column.domain_source->table != next.table) continue;
-      const auto previous_values = ListColumnValues(previous, column.domain_source->column);
+      const std::vector<std::string>& names = previous.column_names;  // empty in format 1
+      const auto source = std::ranges::find(
+          names, federation.tables.at(next.table).columns[column.domain_source->column].name);
+      if (source == names.end() && !names.empty()) continue;
+      const auto previous_values =
+          ListColumnValues(previous, names.empty() ? column.domain_source->column
+                                                   : static_cast<size_t>(source - names.begin()));
       const auto next_values = ListColumnValues(next, column.domain_source->column);
       if (!next_values) continue;
       if (!previous_values) {
@@ -78,7 +98,11 @@ std::vector<std::string> DescribeLostDomainValues(const Federation& federation,
       }
       std::set<SqlValue> lost_values = *previous_values;
       for (const SqlValue& value : *next_values) lost_values.erase(value);
-      if (lost_values.empty()) continue;
+      // A change of the column's type has ended the snapshots that use the domain.
+      const auto has_other_type = [&](const SqlValue& value) {
+        return value.index() != lost_values.begin()->index();
+      };
+      if (lost_values.empty() || std::ranges::any_of(*next_values, has_other_type)) continue;
       warnings.push_back(fmt::format(
           "{} no longer lists {} of the values of {}.{}, such as {}; queries that read that column fail "
           "while a snapshot has one",

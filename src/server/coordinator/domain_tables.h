@@ -18,4 +18,8 @@ CatalogContent LoadDomainTables(const CoordinatorContext& context, SnapshotRepli
 std::vector<std::string> DescribeLostDomainValues(const Federation& federation,
                                                   const SnapshotRecord& previous, const SnapshotRecord& next);
 
+// Likewise, if a change of the policy has ended the previous snapshot of the table.
+std::vector<std::string> DescribeLostDomainValuesAfterPolicyChange(const CoordinatorContext& context,
+                                                                   const SnapshotRecord& next);
+
 }  // namespace tercet

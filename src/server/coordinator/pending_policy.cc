@@ -1,5 +1,7 @@
 #include "server/coordinator/pending_policy.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "catalog/policy_change.h"
@@ -79,14 +81,19 @@ void CheckPendingApprovals(const CoordinatorContext& context, const std::vector<
   std::vector<QueryText> bound_queries = queries;
   for (QueryText& query : bound_queries) CatchRefusal([&] { query = BindExampleArguments({query}, {})[0]; });
   const std::vector<ScreenedQuery> results = ScreenUnderPolicy(context, *pending, bound_queries, name);
+  const std::vector<ScreenedQuery> running_results =
+      ScreenUnderPolicy(context, context.federation, bound_queries, name);
   std::vector<std::string> texts;
   for (size_t index = 0; index < queries.size(); ++index) {
+    if (results[index].is_fatal) continue;
+    // The pending policy also refuses a query only for now, if a public table must be added again.
+    const ScreenedQuery& result = results[index].refusal ? running_results[index] : results[index];
     const auto needs_approval = [&](const Federation& policy) {
-      return std::ranges::any_of(results[index].tables, [&](const std::string& table) {
+      return std::ranges::any_of(result.tables, [&](const std::string& table) {
         return HasTablePart(policy, table, context.organization) && !policy.tables.at(table).is_public;
       });
     };
-    if (results[index].refusal || !needs_approval(*pending)) continue;
+    if (result.refusal || !needs_approval(*pending)) continue;
     if (!needs_approval(context.federation)) CheckNoPendingPolicy(context);
     texts.push_back(queries[index].sql);
   }
@@ -94,6 +101,18 @@ void CheckPendingApprovals(const CoordinatorContext& context, const std::vector<
 }
 
 void CheckPendingSnapshot(const CoordinatorContext& context, const std::string& table) {
+  context.log.ReadState([&](const LogState& state) {
+    const PolicyChanges& changes = state.GetPolicyChanges();
+    const std::span<const PolicyAdoption> adoptions =
+        changes.ListAdoptions(context.federation.computing_parties[0]);
+    if (adoptions.empty()) return;
+    for (const auto& [name, organization] : adoptions.back().vote.leaving_organizations) {
+      if (changes.HasLeft(name) && !changes.IsExcluded(name) &&
+          !context.federation.organizations.contains(name))
+        throw EnvironmentError(
+            fmt::format("waiting for the computing parties to run the policy without {}", name));
+    }
+  });
   const std::optional<Federation> pending = FindPendingPolicy(context);
   if (pending && HasTablePart(*pending, table, context.organization) &&
       !KeepsSnapshots(context.federation, *pending, table, context.organization))

@@ -16,7 +16,8 @@ void CheckPendingAcceptance(const CoordinatorContext& context, const std::vector
 // an approval under the running policy would not become one. `recipient` may be empty.
 void CheckPendingApprovals(const CoordinatorContext& context, const std::vector<QueryText>& queries,
                            const std::string& recipient);
-// Likewise for a snapshot of `table`.
+// Likewise for a snapshot of `table`. Also throws while an organization that the running policy lacks would
+// read its manifest.
 void CheckPendingSnapshot(const CoordinatorContext& context, const std::string& table);
 // Throws EnvironmentError if only the pending policy has `recipient`.
 void CheckPendingRecipient(const CoordinatorContext& context, const std::string& recipient);

@@ -336,7 +336,7 @@ void SizePublisher::PublishBounds() {
 std::string SizePublisher::PublishForVersions(const SnapshotVersions& versions,
                                               uint64_t last_approval_index) {
   const std::string& owner = context_.organization;
-  SizeRecord record;
+  SizeRecord record{.policy_hash = context_.federation.policy_hash};
   record.versions = SelectOwnerVersions(versions, owner);
   std::map<uint64_t, std::set<std::string>> texts_by_index;
   uint64_t approval_index = 0;
@@ -350,7 +350,8 @@ std::string SizePublisher::PublishForVersions(const SnapshotVersions& versions,
         texts_by_index[approval->base_index].insert(approval->query.sql);
     }
     record.base_index = std::min(state.GetIndex(), last_approval_index);
-    return state.GetSizeRecords().IsMeasured(owner, versions, approval_index);
+    return state.GetSizeRecords().IsMeasured(owner, versions, approval_index,
+                                             context_.federation.policy_hash);
   });
   if (approval_index == 0 || (is_measured && last_approval_index != UINT64_MAX)) return "";
   std::map<SnapshotVersions, std::set<std::string>> texts;  // by SelectApprovedVersions
@@ -434,7 +435,8 @@ std::set<std::string> ListMeasuringOwners(const CoordinatorContext& context, con
           approval->first_index < GetDeliveryIndex(state, dated_versions, approval->owner) ? dated_versions
                                                                                            : latest_versions;
       if (!is_needed || approval->IsExpiredAt(now) ||
-          state.GetSizeRecords().IsMeasured(approval->owner, versions, approval->first_index))
+          state.GetSizeRecords().IsMeasured(approval->owner, versions, approval->first_index,
+                                            context.federation.policy_hash))
         continue;
       int64_t start_time = approval->unix_time;
       for (const auto& [table, version] : SelectOwnerVersions(versions, approval->owner))

@@ -176,6 +176,9 @@ class TableImporter {
     if (previous_ && record.IsPublic())
       std::ranges::move(DescribeLostDomainValues(context_.federation, *previous_->record, record),
                         std::back_inserter(result_.warnings));
+    if (!previous_ && record.IsPublic())
+      std::ranges::move(DescribeLostDomainValuesAfterPolicyChange(context_, record),
+                        std::back_inserter(result_.warnings));
     result_.info = {0, record.table, context_.organization, record.manifest};
     return record;
   }
