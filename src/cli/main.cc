@@ -25,6 +25,7 @@
 #include "server/postgres/parameter_casts.h"
 #include "server/postgres/parameter_types.h"
 #include "server/postgres/system_catalog.h"
+#include "server/postgres/untyped_values.h"
 #include "server/sql/template_meaning.h"
 #include "server/worker/isolated_source_read.h"
 
@@ -117,7 +118,8 @@ int main(int argument_count, char** arguments) {
     return tercet::ServeIsolatedCall(
         {tercet::kReadSource, tercet::kScreenQuery, tercet::kListQueryTables, tercet::kCompareBoundPlans,
          tercet::kExplainQuery, tercet::postgres::kRunLocalQuery, tercet::postgres::kDescribeFederationQuery,
-         tercet::postgres::kInferParameterTypes, tercet::postgres::kAddWideningCasts});
+         tercet::postgres::kInferParameterTypes, tercet::postgres::kAddWideningCasts,
+         tercet::postgres::kResolveUntypedValues});
   }
   tercet::EnableIsolatedCalls();
   return tercet::RunCommandLine(argument_count, arguments);

@@ -31,6 +31,10 @@ class InterruptedRetryError : public EnvironmentError {
   using EnvironmentError::EnvironmentError;
 };
 
+PostgresError MakeEarlyCancellationError() {
+  return {sqlstate::kQueryCanceled, "the query was cancelled before its acceptance"};
+}
+
 size_t FindQuery(const BatchStatus& status, const std::string& query_name) {
   if (query_name.empty() && status.queries.size() == 1) return 0;
   const auto query = std::ranges::find(status.queries, query_name, &QueryStatus::name);
@@ -82,7 +86,7 @@ BatchStatus BatchRunner::SubmitBatch(const BatchRequest& request, const BoundSta
   try {
     RetryCall([&] { return services_.get_status(request.batch_id, /*is_long_poll=*/false); });
   } catch (const UserError&) {
-    throw PostgresError(sqlstate::kQueryCanceled, "the query was cancelled before its acceptance");
+    throw MakeEarlyCancellationError();
   }
   // The repetition fails if the ID belongs to another query, which must not be cancelled.
   const std::string batch_id = RetryCall(submit_request).batch_id;
@@ -104,7 +108,11 @@ PackedRows BatchRunner::RunQuery(const BoundStatement& statement) {
         fmt::format("{} may not receive answers; use `tercet submit`", services_.organization));
   }
   BatchRequest request = MakeRequest(statement.sql);
-  if (request.batch_id.empty()) request.batch_id = "sql-" + EncodeHex(GenerateRandomBytes(kRandomIdBytes));
+  if (request.batch_id.empty()) {
+    // Under the client's own ID, the batch may be running already, so only the log can cancel it.
+    if (client_.TakeCancelRequest()) throw MakeEarlyCancellationError();
+    request.batch_id = "sql-" + EncodeHex(GenerateRandomBytes(kRandomIdBytes));
+  }
   // Before the submission, so that a client that loses its connection knows what to fetch.
   settings_.SetLastBatchId(request.batch_id);
   client_.SendNotice("batch ID: " + request.batch_id);
@@ -158,7 +166,16 @@ PackedRows BatchRunner::FetchAnswer(const std::string& batch_id, const std::stri
   return FetchOutcome(WaitForOutcome(status, query_index, /*cancels_batch=*/false), query_index);
 }
 
+void BatchRunner::WaitForPendingPolicy(const std::string& sql) {
+  try {
+    RetryCall([&] { services_.check_pending_acceptance({{kQueryName, sql}}); });
+  } catch (const InterruptedRetryError&) {
+    throw MakeEarlyCancellationError();
+  }
+}
+
 std::string BatchRunner::ExplainQuery(const std::string& sql, bool is_json) {
+  WaitForPendingPolicy(sql);
   const BatchRequest request = MakeRequest(sql);
   return ExplainIsolatedQuery(RetryCall([&] { return services_.load_catalog(request); }), request.queries[0],
                               IsRecipient() ? services_.organization : "", is_json);

@@ -28,6 +28,8 @@ class BatchRunner {
   // Waits for the answer of an earlier batch. An empty `query_name` means its only query. A CancelRequest
   // ends only the wait.
   PackedRows FetchAnswer(const std::string& batch_id, const std::string& query_name);
+  // Waits while only an adopted policy that is not running yet accepts `sql`. Its start ends the session.
+  void WaitForPendingPolicy(const std::string& sql);
   std::string ExplainQuery(const std::string& sql, bool is_json);
   // One row for each query of the batch, or of all batches.
   RowSet ListQueries(const std::optional<std::string>& batch_id);

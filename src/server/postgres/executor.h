@@ -10,6 +10,7 @@
 #include "server/api/bound_statement.h"
 #include "server/postgres/parameter_types.h"
 #include "server/postgres/types.h"
+#include "server/postgres/untyped_values.h"
 
 namespace tercet::postgres {
 
@@ -25,6 +26,8 @@ class Executor {
 
   // The result's columns, if it has any; rows are ignored. Admits no query, and changes no setting.
   virtual std::optional<RowSet> DescribeStatement(const BoundStatement& bound) = 0;
+  // Only binds `sql`, whatever owners have approved. Empty if that fails.
+  virtual std::vector<SqlType> FindColumnTypes(const std::string& /*sql*/) { return {}; }
   // As in parameter_types.h. Here `sql` has its parameters.
   virtual std::vector<InferredType> InferParameterTypes(const std::string& /*sql*/,
                                                         const std::vector<TypeOid>& declared_types) {
@@ -36,6 +39,14 @@ class Executor {
                                                     const std::vector<std::string>& literals) {
     return literals;
   }
+  // As in untyped_values.h.
+  virtual std::vector<std::string> ResolveUntypedValues(const std::string& /*sql*/,
+                                                        const std::vector<std::string>& literals,
+                                                        const UntypedValues& /*values*/) {
+    return literals;
+  }
+  // As in client_channel.h.
+  virtual bool TakeCancelRequest() { return false; }
   virtual StatementResult ExecuteStatement(const BoundStatement& bound) = 0;
 };
 

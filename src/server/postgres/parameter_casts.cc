@@ -10,6 +10,7 @@
 #include "plan/public_database.h"
 #include "server/plans/query_screen.h"
 #include "server/postgres/parameters.h"
+#include "server/postgres/plan_expressions.h"
 #include "server/sql/sql_tokens.h"
 #include "server/sql/template_meaning.h"
 
@@ -21,13 +22,6 @@ using nlohmann::json;
 constexpr size_t kMaxBindingCount = 512;
 // A local statement has only 5 s in all.
 constexpr IsolationLimits kLocalLimits{.cpu_time = std::chrono::seconds(1), .resident_mib = 512};
-
-bool NamesFederationTable(const Federation& federation, const std::string& sql) {
-  std::set<std::string> words;
-  for (const SqlToken& token : TokenizeSql(sql)) words.insert(ConvertToLowerCase(token.GetValue()));
-  return std::ranges::any_of(
-      federation.tables, [&](const auto& table) { return words.contains(ConvertToLowerCase(table.first)); });
-}
 
 // The types that can stand for the declared one of `literal`, the widest first.
 std::vector<std::string> ListCastTypes(TypeOid declared_type, const std::string& literal) {
@@ -58,7 +52,7 @@ class CastSearch {
 
   // Bisects `casts`, so that the parameters of a long IN list take one binding together.
   void TryCasts(std::span<const ParameterCast> casts) {
-    if (casts.empty() || !plan_.contains("plans") || ++binding_count_ > kMaxBindingCount) return;
+    if (casts.empty() || !IsBoundPlan(plan_) || ++binding_count_ > kMaxBindingCount) return;
     std::vector<std::string> literals = literals_;
     for (const auto& [index, type] : casts) literals[index] += "::" + type;
     json plan = BindWith(literals);
@@ -78,8 +72,7 @@ class CastSearch {
 
  private:
   json BindWith(const std::vector<std::string>& literals) {
-    return json::parse(database_.SerializePlan(BindParameters(sql_, literals)), nullptr,
-                       /*allow_exceptions=*/false);
+    return BindPlan(database_, BindParameters(sql_, literals));
   }
 
   PublicDatabase& database_;
@@ -109,6 +102,17 @@ json AddRequestedCasts(const json& request) {
 
 const IsolatedFunction kAddWideningCasts{"add_widening_casts", AddRequestedCasts};
 
+bool NamesFederationTable(const Federation& federation, const std::string& sql) {
+  std::set<std::string> words;
+  for (const SqlToken& token : TokenizeSql(sql)) words.insert(ConvertToLowerCase(token.GetValue()));
+  return std::ranges::any_of(
+      federation.tables, [&](const auto& table) { return words.contains(ConvertToLowerCase(table.first)); });
+}
+
+IsolationLimits SelectBindingLimits(const Federation& federation, const std::string& sql) {
+  return NamesFederationTable(federation, sql) ? kCompilationLimits : kLocalLimits;
+}
+
 std::vector<std::string> AddWideningCasts(const Federation& federation, const std::string& sql,
                                           const std::vector<TypeOid>& declared_types,
                                           const std::vector<std::string>& literals) {
@@ -121,7 +125,7 @@ std::vector<std::string> AddWideningCasts(const Federation& federation, const st
                          {"sql", sql},
                          {"cast_types", cast_types},
                          {"literals", literals}},
-                        NamesFederationTable(federation, sql) ? kCompilationLimits : kLocalLimits);
+                        SelectBindingLimits(federation, sql));
   } catch (const UserError&) {
     return literals;  // the compilation of the statement reports it
   }

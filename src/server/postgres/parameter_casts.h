@@ -12,6 +12,11 @@ namespace tercet::postgres {
 
 extern const IsolatedFunction kAddWideningCasts;
 
+// Whether a token of `sql` is the name of one of the federation's tables.
+bool NamesFederationTable(const Federation& federation, const std::string& sql);
+// For a child process that binds `sql` with several choices of literals.
+IsolationLimits SelectBindingLimits(const Federation& federation, const std::string& sql);
+
 // `literals`, the values of the parameters of `sql`, each with a cast if that widens an operation and changes
 // nothing else. Binds `sql` in a child process. Throws EnvironmentError.
 std::vector<std::string> AddWideningCasts(const Federation& federation, const std::string& sql,

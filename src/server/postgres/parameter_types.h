@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "catalog/federation.h"
+#include "plan/public_database.h"
 #include "server/isolation/isolated_call.h"
 #include "server/postgres/types.h"
 
@@ -26,5 +27,9 @@ extern const IsolatedFunction kInferParameterTypes;
 // any of them. Binds `sql` in a child process. Throws UserError or EnvironmentError.
 std::vector<InferredType> InferParameterTypes(const Federation& federation, const std::string& sql,
                                               const std::vector<TypeOid>& declared_types);
+// The same within a child process. `database` has the tables of `federation`.
+std::vector<InferredType> InferTypesInDatabase(PublicDatabase& database, const Federation& federation,
+                                               const std::string& sql,
+                                               const std::vector<TypeOid>& declared_types);
 
 }  // namespace tercet::postgres

@@ -97,7 +97,7 @@ void AppendBinaryExactValue(std::string& bytes, const BigInt& value, const Resul
 void AppendValue(std::string& bytes, const SqlValue& value, const ResultColumn& column) {
   if (const auto* text = std::get_if<std::string>(&value)) {
     bytes += *text;
-  } else if (!column.is_binary) {
+  } else if (!column.is_binary || column.postgres_type.oid == TypeOid::kText) {
     bytes += FormatText(value, column.type);
   } else if (const auto* real = std::get_if<double>(&value)) {
     if (column.postgres_type.oid == TypeOid::kNumeric) return AppendDoubleAsNumeric(bytes, *real);
@@ -109,7 +109,7 @@ void AppendValue(std::string& bytes, const SqlValue& value, const ResultColumn& 
 
 }  // namespace
 
-std::string EncodeRowDescription(const std::vector<ResultColumn>& columns, bool states_scales) {
+std::string EncodeRowDescription(const std::vector<ResultColumn>& columns) {
   std::string body;
   AppendBigEndian(body, static_cast<uint16_t>(columns.size()));
   for (const ResultColumn& column : columns) {
@@ -118,7 +118,7 @@ std::string EncodeRowDescription(const std::vector<ResultColumn>& columns, bool 
     AppendBigEndian<uint16_t>(body, 0);  // no source column
     AppendBigEndian(body, static_cast<uint32_t>(column.postgres_type.oid));
     AppendBigEndian(body, column.postgres_type.byte_count);
-    AppendBigEndian(body, states_scales ? GetTypeModifier(column.type) : -1);
+    AppendBigEndian(body, column.states_scale ? GetTypeModifier(column.type) : -1);
     AppendBigEndian<uint16_t>(body, column.is_binary ? 1 : 0);
   }
   return body;

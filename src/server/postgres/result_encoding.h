@@ -14,10 +14,11 @@ struct ResultColumn {
   SqlType type;
   PostgresType postgres_type;
   bool is_binary = false;
+  bool states_scale = true;
 };
 
 // The body of a RowDescription message.
-std::string EncodeRowDescription(const std::vector<ResultColumn>& columns, bool states_scales = true);
+std::string EncodeRowDescription(const std::vector<ResultColumn>& columns);
 // The body of a DataRow message. Throws PostgresError for a value outside the range of the binary format.
 std::string EncodeDataRow(const std::vector<ResultColumn>& columns, const SqlRow& row);
 

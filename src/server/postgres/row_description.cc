@@ -16,10 +16,16 @@ bool IsPlainName(const std::string& name) {
          std::ranges::all_of(name, is_word_character);
 }
 
+bool IsTemporalText(const SqlType& type, const SqlType& described_type) {
+  return (type.kind == TypeKind::kDate || type.kind == TypeKind::kTimestamp) &&
+         described_type == kVarcharType;
+}
+
 // The type of a literal, and so that of a result, depends on the parameter's value.
 bool CanSendValue(const SqlValue& value, const SqlType& type, const SqlType& described_type) {
   const TypeOid oid = GetResultType(described_type).oid;
   if (IsNull(value) || GetResultType(type).oid == oid) return true;
+  if (IsTemporalText(type, described_type)) return true;                // if CanSendType
   if (type.kind == TypeKind::kDouble) return oid == TypeOid::kNumeric;  // if CanSendType
   if (!IsIntegerOrDecimal(type) || !IsIntegerOrDecimal(described_type)) return false;
   const auto& number = std::get<BigInt>(value);
@@ -28,9 +34,10 @@ bool CanSendValue(const SqlValue& value, const SqlType& type, const SqlType& des
 }
 
 // Judges a column before it has values.
-bool CanSendType(const SqlType& type, const SqlType& described_type, bool accepts_doubles) {
+bool CanSendType(const SqlType& type, const SqlType& described_type, const RowDescription& description) {
+  if (IsTemporalText(type, described_type)) return description.accepts_dates;
   if (type.kind == TypeKind::kDouble && GetResultType(described_type).oid == TypeOid::kNumeric)
-    return accepts_doubles;
+    return description.accepts_doubles;
   return GetResultType(type).oid == GetResultType(described_type).oid ||
          (IsIntegerOrDecimal(type) && CanSendValue(BigInt(0), type, described_type));
 }
@@ -69,9 +76,7 @@ bool MatchesDescription(const PackedRows& rows, const RowDescription& descriptio
     const std::string& described_name = description.column_names[column];
     if (name != described_name && (has_fixed_names || (IsPlainName(name) && IsPlainName(described_name))))
       return false;
-    if (!CanSendType(rows.column_types[column], description.column_types[column],
-                     description.accepts_doubles))
-      return false;
+    if (!CanSendType(rows.column_types[column], description.column_types[column], description)) return false;
   }
   if (rows.column_types == description.column_types) return true;
   bool can_send = true;

@@ -15,6 +15,7 @@ struct RowDescription {
   std::vector<std::string> column_names;  // empty: NoData
   std::vector<SqlType> column_types;
   bool accepts_doubles = false;  // in `numeric` columns, whose type may depend on a parameter's value
+  bool accepts_dates = false;    // and timestamps in `text` columns, since an untyped value may be one
 };
 
 // Whether a parameter of `sql` may choose what a column holds and so its name: as a value of PIVOT, or as a

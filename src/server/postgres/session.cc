@@ -71,6 +71,17 @@ std::vector<ResultColumn> MakeColumns(const PackedRows& rows, const std::vector<
   return columns;
 }
 
+// `sql` with a DOUBLE for each `numeric` parameter, so that a column keeps its DECIMAL type only if no such
+// value affects it. The expression matches no template. Empty without such a parameter.
+std::string FormatScaleProbe(const std::string& sql, const std::vector<TypeOid>& types,
+                             std::vector<std::string> literals) {
+  if (std::ranges::count(types, TypeOid::kNumeric) == 0) return "";
+  for (size_t index = 0; index < types.size(); ++index) {
+    if (types[index] == TypeOid::kNumeric) literals[index] = "(1e0+0)";
+  }
+  return BindParameters(sql, literals);
+}
+
 // Only the unnamed entry may be replaced.
 template <typename Entry>
 void AddEntry(std::map<std::string, Entry>& entries, const std::string& name, Entry entry, size_t max_count,
@@ -89,6 +100,7 @@ void AddEntry(std::map<std::string, Entry>& entries, const std::string& name, En
 void Session::ServeMessages() {
   SendReadyForQuery();
   bool skips_until_sync = false;
+  bool is_idle = true;  // the client has received every response
   while (true) {
     const auto [type, body] = stream_.ReadMessage(kMaxMessageBytes);
     if (type == 'X') return;
@@ -98,6 +110,8 @@ void Session::ServeMessages() {
     }
     if (skips_until_sync && type != 'S') continue;
     skips_until_sync = false;
+    if (is_idle) executor_.TakeCancelRequest();  // one that arrived between statements has no effect
+    is_idle = type == 'Q' || type == 'S' || type == 'H';
     try {
       HandleMessage(type, FieldReader(body));
     } catch (const ConnectionClosed&) {
@@ -173,12 +187,11 @@ void Session::HandleParse(FieldReader reader) {
 void Session::HandleBind(FieldReader reader) {
   const std::string name = reader.ReadString();
   PreparedStatement& statement = GetStatement(reader.ReadString());
-  Portal portal{.bound = ReadParameterLiterals(reader, statement),
-                .binary_flags = ReadBinaryFlags(reader),
-                .statement_description = statement.description,
-                .description = *statement.description,
-                .has_name_parameter = HasColumnNameParameter(statement.sql),
-                .has_numeric_parameter = statement.HasNumericParameter()};
+  Portal portal = ReadParameterLiterals(reader, statement);
+  portal.binary_flags = ReadBinaryFlags(reader);
+  portal.statement_description = statement.description;
+  portal.description = *statement.description;
+  portal.has_name_parameter = HasColumnNameParameter(statement.sql);
   reader.CheckEnd();
   AddEntry(portals_, name, std::move(portal), kMaxPortalCount, "portal", sqlstate::kDuplicatePortal);
   stream_.SendMessage('2');
@@ -189,7 +202,7 @@ void Session::HandleDescribe(FieldReader reader) {
   if (!is_statement) {
     Portal& portal = GetPortal(name);
     *portal.statement_description = portal.description =
-        SendDescription(DescribeRows(portal.bound), portal.binary_flags, portal.has_numeric_parameter);
+        SendDescription(DescribeRows(portal.bound), portal.binary_flags, portal.scale_probe_sql);
     portal.is_described = true;
     return;
   }
@@ -205,13 +218,18 @@ void Session::HandleDescribe(FieldReader reader) {
   }
   InferTypes(statement);
   stream_.SendMessage('t', description);
-  RowDescription row_description =
-      SendDescription(DescribeWithPlaceholders(statement), {}, statement.HasNumericParameter());
+  std::string scale_probe_sql;
+  const std::optional<RowSet> rows = DescribeWithPlaceholders(statement, scale_probe_sql);
+  if (executor_.TakeCancelRequest())
+    throw PostgresError(sqlstate::kQueryCanceled, "the statement was cancelled during its description");
+  RowDescription row_description = SendDescription(rows, {}, scale_probe_sql);
   row_description.accepts_doubles = statement.HasNumericParameter();
+  row_description.accepts_dates = statement.declared_types != statement.parameter_types;
   *statement.description = std::move(row_description);
 }
 
-std::optional<RowSet> Session::DescribeWithPlaceholders(PreparedStatement& statement) {
+std::optional<RowSet> Session::DescribeWithPlaceholders(PreparedStatement& statement,
+                                                        std::string& scale_probe_sql) {
   const std::vector<InferredType>& inferred_types = InferTypes(statement);
   const auto describe_with = [&](const char* string_placeholder, TypeOid numeric_type) {
     std::vector<std::string> placeholders;
@@ -222,6 +240,7 @@ std::optional<RowSet> Session::DescribeWithPlaceholders(PreparedStatement& state
       placeholders.push_back(inferred_types[index].type == kVarcharType ? string_placeholder
                                                                         : FormatPlaceholder(type));
     }
+    scale_probe_sql = FormatScaleProbe(statement.sql, statement.parameter_types, placeholders);
     return DescribeRows(BindLiterals(statement, placeholders));
   };
   const auto describe_as = [&](TypeOid numeric_type) {
@@ -276,7 +295,7 @@ const std::vector<InferredType>& Session::InferTypes(PreparedStatement& statemen
   return *statement.inferred_types;
 }
 
-BoundStatement Session::ReadParameterLiterals(FieldReader& reader, PreparedStatement& statement) {
+Session::Portal Session::ReadParameterLiterals(FieldReader& reader, PreparedStatement& statement) {
   const size_t parameter_count = statement.parameter_types.size();
   const std::vector<bool> binary_flags = ExpandBinaryFlags(ReadBinaryFlags(reader), parameter_count);
   if (const auto count = reader.ReadInteger<uint16_t>(); count != parameter_count) {
@@ -284,38 +303,40 @@ BoundStatement Session::ReadParameterLiterals(FieldReader& reader, PreparedState
                         fmt::format("Bind has {} parameters; the statement has {}", count, parameter_count));
   }
   std::vector<std::string> literals;
-  std::vector<std::string> untyped_literals;
+  UntypedValues untyped_values;
+  UntypedValues open_values;  // those whose literal depends on their context
   for (size_t index = 0; index < parameter_count; ++index) {
     const auto length = reader.ReadInteger<int32_t>();
     const auto value = length == -1 ? std::nullopt : std::optional(reader.ReadBytes(length));
     TypeOid type = statement.parameter_types[index];
-    bool has_untyped_form = false;
-    // JDBC describes a statement only at its fifth execution, which must not need another approval.
     if (value && !binary_flags[index] && statement.declared_types[index] == TypeOid::kUnspecified) {
-      const bool is_timestamp = IsZonedTimestamp(*value);
-      has_untyped_form = !IsZonedDate(*value);
-      if (is_timestamp || IsZonedDate(*value)) {
-        const InferredType& inferred = InferTypes(statement).at(index);
-        type = GetResultType(inferred.type.value_or(kVarcharType)).oid;
-        // Where a string means the same, it stays one, as in the texts that owners have approved.
-        if (is_timestamp &&
-            !(inferred.is_overloaded && (type == TypeOid::kTimestamp || type == TypeOid::kDate)))
-          type = TypeOid::kText;
-        has_untyped_form &= type != TypeOid::kTimestamp;
+      untyped_values[index] = *value;
+      // JDBC describes a statement only at its fifth execution, which must not need another approval.
+      if (IsZonedDate(*value) || IsZonedTimestamp(*value) ||
+          (type == TypeOid::kUnspecified && IsFractionalNumber(*value))) {
+        open_values[index] = *value;
+        type = TypeOid::kText;
       }
+    } else if (value && !binary_flags[index] && !IsStringType(type) && IsZonedDate(*value)) {
+      type = TypeOid::kDate;  // when JDBC prepares a statement again, it declares the described type
     }
     literals.push_back(FormatParameter(type, binary_flags[index], value));
     if (statement.inferred_types && statement.inferred_types->at(index).is_date_operand)
       literals.back() = ConvertMidnightToDate(literals.back());
-    untyped_literals.push_back(has_untyped_form ? FormatParameter(TypeOid::kText, /*is_binary=*/false, value)
-                                                : literals.back());
+  }
+  if (!open_values.empty()) literals = executor_.ResolveUntypedValues(statement.sql, literals, open_values);
+  std::vector<std::string> untyped_literals = literals;
+  for (const auto& [index, value] : untyped_values) {
+    if (!IsZonedDate(value) && !(IsZonedTimestamp(value) && literals[index].starts_with("TIMESTAMP")))
+      untyped_literals[index] = FormatParameter(TypeOid::kText, /*is_binary=*/false, value);
   }
   BoundStatement bound = BindLiterals(statement, literals);
   if (untyped_literals != literals) {
     const BoundStatement untyped = BindLiterals(statement, untyped_literals);
     bound.untyped_texts = {untyped.sql, untyped.uncast_sql};
   }
-  return bound;
+  return {.bound = std::move(bound),
+          .scale_probe_sql = FormatScaleProbe(statement.sql, statement.parameter_types, literals)};
 }
 
 BoundStatement Session::BindLiterals(const PreparedStatement& statement,
@@ -359,13 +380,21 @@ StatementResult Session::RunPortal(const Portal& portal) {
 }
 
 RowDescription Session::SendDescription(const std::optional<RowSet>& rows,
-                                        const std::vector<bool>& binary_flags, bool has_numeric_parameter) {
+                                        const std::vector<bool>& binary_flags,
+                                        const std::string& scale_probe_sql) {
   if (!rows) {
     stream_.SendMessage('n');
     return {};
   }
-  stream_.SendMessage(
-      'T', EncodeRowDescription(MakeColumns(*rows, binary_flags), /*states_scales=*/!has_numeric_parameter));
+  std::vector<ResultColumn> columns = MakeColumns(*rows, binary_flags);
+  if (!scale_probe_sql.empty() &&
+      std::ranges::count(rows->column_types, TypeKind::kDecimal, &SqlType::kind) > 0) {
+    const std::vector<SqlType> probe_types = executor_.FindColumnTypes(scale_probe_sql);
+    for (size_t index = 0; index < columns.size(); ++index)
+      columns[index].states_scale =
+          probe_types.size() == columns.size() && probe_types[index] == columns[index].type;
+  }
+  stream_.SendMessage('T', EncodeRowDescription(columns));
   return {rows->column_names, rows->column_types};
 }
 

@@ -48,7 +48,7 @@ class Session {
     std::optional<RowDescription> description;  // by which the client decodes the rows
     bool is_described = false;                  // with its own parameter values
     bool has_name_parameter = false;            // see HasColumnNameParameter
-    bool has_numeric_parameter = false;
+    std::string scale_probe_sql;                // see FormatScaleProbe
     std::optional<StatementResult> result;
     size_t next_row_offset = 0;  // in PackedRows::bytes
   };
@@ -63,18 +63,19 @@ class Session {
   void SendReadyForQuery();
 
   const std::vector<InferredType>& InferTypes(PreparedStatement& statement);
-  BoundStatement ReadParameterLiterals(FieldReader& reader, PreparedStatement& statement);
+  // Sets only `bound` and `scale_probe_sql`.
+  Portal ReadParameterLiterals(FieldReader& reader, PreparedStatement& statement);
   BoundStatement BindLiterals(const PreparedStatement& statement, const std::vector<std::string>& literals);
   // std::nullopt if `bound` returns no rows.
   std::optional<RowSet> DescribeRows(const BoundStatement& bound);
   // Runs the statement of `portal`. Throws if the client would misread its rows.
   StatementResult RunPortal(const Portal& portal);
-  // The columns of `statement` before it has values.
-  std::optional<RowSet> DescribeWithPlaceholders(PreparedStatement& statement);
-  // Sends RowDescription or NoData. With a `numeric` parameter it states no scale, which the next value can
+  // The columns of `statement` before it has values. Sets `scale_probe_sql` for the same placeholders.
+  std::optional<RowSet> DescribeWithPlaceholders(PreparedStatement& statement, std::string& scale_probe_sql);
+  // Sends RowDescription or NoData. It states no scale that the next value of a `numeric` parameter can
   // change.
   RowDescription SendDescription(const std::optional<RowSet>& rows, const std::vector<bool>& binary_flags,
-                                 bool has_numeric_parameter);
+                                 const std::string& scale_probe_sql);
   // `max_row_count` 0 sends all remaining rows.
   void SendResult(Portal& portal, size_t max_row_count);
   StatementResult RunStatement(const BoundStatement& bound);

@@ -6,17 +6,24 @@
 #include "server/postgres/parameter_casts.h"
 #include "server/postgres/parameter_types.h"
 #include "server/postgres/system_catalog.h"
+#include "server/sql/sql_tokens.h"
 
 namespace tercet::postgres {
 namespace {
 
 RowSet MakeEmptyPlan() { return {{"QUERY PLAN"}, {kVarcharType}}; }
 
+// The part of `sql` that DuckDB binds.
+std::string RemoveExplainPrefix(const std::string& sql) {
+  const std::vector<SqlToken> tokens = TokenizeSql(sql);
+  if (tokens.empty() || !tokens[0].Matches("explain")) return sql;
+  return std::get<ExplainStatement>(ParseStatement(sql)).sql;
+}
+
 }  // namespace
 
 std::optional<RowSet> StatementExecutor::DescribeStatement(const BoundStatement& bound) {
   const std::string& sql = bound.sql;
-  client_.TakeCancelRequest();  // one that arrived between statements has no effect
   const Statement statement = ParseStatement(sql);
   if (std::holds_alternative<SetStatement>(statement)) return std::nullopt;
   if (const auto* show = std::get_if<ShowStatement>(&statement)) return Execute(*show).rows->UnpackRows();
@@ -30,12 +37,26 @@ std::optional<RowSet> StatementExecutor::DescribeStatement(const BoundStatement&
   if (described_rows_) return RowSet{described_rows_->column_names, described_rows_->column_types};
   if (const auto rows = batch_runner_.FindRepeatedAnswer(bound))
     return RowSet{rows->column_names, rows->column_types};
-  return DescribeFederationQuery(federation_, batch_runner_.GetSubmittedSql(bound));
+  try {
+    return DescribeFederationQuery(federation_, batch_runner_.GetSubmittedSql(bound));
+  } catch (const UserError&) {
+    batch_runner_.WaitForPendingPolicy(sql);
+    throw;
+  }
+}
+
+std::vector<SqlType> StatementExecutor::FindColumnTypes(const std::string& sql) {
+  if (!NamesFederationTable(federation_, sql)) return {};  // a local statement has a lower time limit
+  try {
+    return DescribeFederationQuery(federation_, sql).column_types;
+  } catch (const UserError&) {
+    return {};
+  }
 }
 
 std::vector<InferredType> StatementExecutor::InferParameterTypes(const std::string& sql,
                                                                  const std::vector<TypeOid>& declared_types) {
-  return postgres::InferParameterTypes(federation_, sql, declared_types);
+  return postgres::InferParameterTypes(federation_, RemoveExplainPrefix(sql), declared_types);
 }
 
 std::vector<std::string> StatementExecutor::AddWideningCasts(const std::string& sql,
@@ -44,11 +65,14 @@ std::vector<std::string> StatementExecutor::AddWideningCasts(const std::string& 
   return postgres::AddWideningCasts(federation_, sql, declared_types, literals);
 }
 
+std::vector<std::string> StatementExecutor::ResolveUntypedValues(const std::string& sql,
+                                                                 const std::vector<std::string>& literals,
+                                                                 const UntypedValues& values) {
+  return postgres::ResolveUntypedValues(federation_, RemoveExplainPrefix(sql), literals, values);
+}
+
 StatementResult StatementExecutor::ExecuteStatement(const BoundStatement& bound) {
-  if (std::exchange(described_sql_, "") != bound.sql) {
-    described_rows_.reset();
-    client_.TakeCancelRequest();
-  }
+  if (std::exchange(described_sql_, "") != bound.sql) described_rows_.reset();
   if (described_rows_) return {std::exchange(described_rows_, std::nullopt)};
   return std::visit(
       [&]<typename Kind>(const Kind& statement) {
@@ -99,9 +123,12 @@ StatementResult StatementExecutor::Execute(const StatusStatement& statement) {
 std::optional<PackedRows> StatementExecutor::AnswerLocally(const BoundStatement& bound) {
   try {
     return RunLocalQuery(federation_, bound.sql, user_name_);
-  } catch (const PostgresError&) {
-    if (!batch_runner_.FindRepeatedAnswer(bound)) throw;
-    return std::nullopt;
+  } catch (const PostgresError& error) {
+    if (batch_runner_.FindRepeatedAnswer(bound)) return std::nullopt;
+    // A query on a new table counts as a local one, in which most functions are unsupported.
+    if (error.GetCode() == sqlstate::kUndefinedTable || error.GetCode() == sqlstate::kFeatureNotSupported)
+      batch_runner_.WaitForPendingPolicy(bound.sql);
+    throw;
   }
 }
 
