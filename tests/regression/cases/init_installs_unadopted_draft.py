@@ -6,7 +6,7 @@ from support import Federation, check_condition, check_rows, check_success
 HIDDEN_AMOUNT = 1987654321
 
 
-def check_renewal(federation: Federation, draft_directory: str) -> None:
+def check_renewal(federation: Federation, draft_directory: str, *init_options: str) -> None:
     with deploy(federation, ["b"]) as deployment:
         deployment.load_amount("b", 1)
         deployment.add_owner("d")  # with `init --policy new/federation.toml`
@@ -14,7 +14,7 @@ def check_renewal(federation: Federation, draft_directory: str) -> None:
         path = deployment.directory / draft_directory / "federation.toml"
         annotation = f"[tables.t]\nvisible_to.amount = {deployment.organizations}"
         path.write_text(path.read_text().replace("[tables.t]", annotation))
-        deployment.run_init("d", "--policy", "new/federation.toml", "--renew")
+        deployment.run_init("d", "--policy", "new/federation.toml", *init_options)
         deployment.stop_nodes(*deployment.list_nodes("d"))
         deployment.start_nodes(*deployment.list_nodes("d"))
         deployment.load_amount("d", HIDDEN_AMOUNT)
@@ -26,9 +26,14 @@ def check_renewal(federation: Federation, draft_directory: str) -> None:
 
 def case_draft_at_path_of_init(federation: Federation) -> None:
     """The draft is in new/, as docs/nightly.md shows, and has no vote."""
-    check_renewal(federation, "new")
+    check_renewal(federation, "new", "--renew")
 
 
 def case_draft_at_other_path(federation: Federation) -> None:
     """Control: the file of `init --policy` is unchanged."""
-    check_renewal(federation, "draft")
+    check_renewal(federation, "draft", "--renew")
+
+
+def case_unchanged_command(federation: Federation) -> None:
+    """The command is repeated without `--renew`, after its `--policy` file has become a draft."""
+    check_renewal(federation, "new")

@@ -48,3 +48,9 @@ def case_moments_of_equal_fractions(federation: Federation) -> None:
     load_split_table(federation, "k INTEGER, x DOUBLE, y DECIMAL(9,6)", rows)
     sql = "SELECT kurtosis(x), skewness(x), kurtosis(y), skewness(y) FROM t GROUP BY k"
     check_rows(federation.run_approved_sql(sql, ["b", "c"]), [["", "nan", "", "nan"]] * 40)
+
+
+def case_ungrouped_equal_fractions(federation: Federation) -> None:
+    """Without GROUP BY, the moments of equal values are DuckDB's."""
+    load_split_table(federation, "x DOUBLE, y DECIMAL(9,6)", "SELECT 0.921345, 0.921345 FROM range(10)")
+    check_answer(federation, "SELECT kurtosis(x), skewness(x), kurtosis(y), skewness(y) FROM t")

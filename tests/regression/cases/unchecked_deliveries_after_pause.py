@@ -12,8 +12,8 @@ from recovery import write_approved_query
 from support import Federation, check_condition, is_refusal, wait_until
 
 
-def case_aborted_child(federation: Federation) -> None:
-    """The first child process of the first night aborts. c delivers only for 12-01."""
+def check_late_owner(federation: Federation, child_signal: int) -> None:
+    """Holds the first child process, and sends it `child_signal`. c delivers only for 12-01."""
     federation.start_nodes("CREATE TABLE t (amount INTEGER);", '[tables.t]\nowners = ["b", "c"]\n')
     federation.load_table("c", "t", "SELECT 1 AS amount", "--as-of", "2026-12-01")
     federation.load_table("b", "t", "SELECT 100 AS amount", "--as-of", "2026-12-02")
@@ -21,20 +21,30 @@ def case_aborted_child(federation: Federation) -> None:
     arguments = ["run", query_file, "--deadline", "0", "--as-of"]
     task_directory = Path(f"/proc/{get_process_id(federation, 'a/coordinator')}/task")
 
-    def abort_child() -> bool:
+    def signal_child() -> bool:
         with contextlib.suppress(OSError):
             for path in task_directory.glob("*/children"):
                 for process_id in map(int, path.read_text().split()):
-                    os.kill(process_id, signal.SIGABRT)
+                    os.kill(process_id, child_signal)
                     return True
         return False
 
     with ThreadPoolExecutor(1) as executor:
         with inject_fault(federation, "a/coordinator", "execve", "delay_exit=600s"):
             future = executor.submit(federation.run_command, *arguments, "2026-12-02")
-            check_condition(wait_until(abort_child, 60), "a child process", "none")
+            check_condition(wait_until(signal_child, 60), "a child process", "none")
         result = future.result()
     check_condition(is_refusal(result, "missing: t of c"), "a missing delivery in the first night", result)
     federation.load_table("b", "t", "SELECT 1000 AS amount", "--as-of", "2026-12-03")
     result = federation.run_command(*arguments, "2026-12-03")
     check_condition(is_refusal(result, "missing: t of c"), "a missing delivery in the next night", result)
+
+
+def case_aborted_child(federation: Federation) -> None:
+    """The child aborts once."""
+    check_late_owner(federation, signal.SIGABRT)
+
+
+def case_short_pause(federation: Federation) -> None:
+    """Control: the child is only held."""
+    check_late_owner(federation, 0)
