@@ -30,9 +30,20 @@ std::vector<QueryRun> ListSubtractableRuns(const LogState& state, std::span<cons
   if (batch.compares_table_parts)
     std::ranges::copy_if(history, std::back_inserter(runs),
                          [&](const QueryRun& run) { return HasEqualRecipientInputs(run, batch, query); });
-  if (runs.empty()) runs.assign(history.begin(), history.end());
   const std::set<std::string> owners = state.ListOwners(batch, query);
   const auto parts = ListPrivateParts(state, batch, query);
+  // New inputs of the recipient may have the contents of any earlier ones that have not run on `parts`.
+  const auto has_run_on_parts = [&](const QueryRun& run) {
+    return std::ranges::any_of(history, [&](const QueryRun& other) {
+      return HasEqualRecipientInputs(other, *run.batch->record, run.GetQuery()) &&
+             ListPrivateParts(state, *other.batch->record, other.GetQuery()) == parts;
+    });
+  };
+  if (runs.empty())
+    std::ranges::copy_if(history, std::back_inserter(runs), [&](const QueryRun& run) {
+      return !batch.compares_table_parts ||
+             (ListPrivateParts(state, *run.batch->record, run.GetQuery()) != parts && !has_run_on_parts(run));
+    });
   std::vector<QueryRun> subtractable_runs;
   for (const QueryRun& run : runs) {
     const BatchRecord& earlier = *run.batch->record;

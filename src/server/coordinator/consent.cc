@@ -54,7 +54,8 @@ class ConsentReview {
       if (is_complete && !IsAbsenceExpected()) continue;
       return FormatAbsenceNotice(is_complete ? "without" : "with", runs.back());
     }
-    return DescribeChangedParts();
+    if (std::optional<std::string> notice = DescribeChangedParts()) return notice;
+    return DescribeOtherOwnerSets();
   }
 
  private:
@@ -105,6 +106,49 @@ class ConsentReview {
               state_.ListOwners(*run.batch->record, run.GetQuery()).contains(approval_.owner);
           return FormatAbsenceNotice(had_part ? "with more or fewer tables of" : "with", run);
         }
+      }
+    }
+    return std::nullopt;
+  }
+
+  // `versions` with the parts of all owners, and of all but each one whose absence the approval allows.
+  std::vector<BatchRecord> ListCompletedBatches(const SnapshotVersions& versions) const {
+    BatchRecord complete_batch{
+        .recipient = approval_.recipient, .versions = versions, .compares_table_parts = true};
+    const BatchRecord latest_batch = MakeBatch("");
+    for (const auto& [table, parts] : latest_batch.versions)
+      complete_batch.versions[table].insert(parts.begin(), parts.end());
+    std::vector<BatchRecord> batches = {complete_batch};
+    for (const std::string& owner : approval_.terms.absent_owners) {
+      for (auto& [table, parts] : batches.emplace_back(complete_batch).versions) parts.erase(owner);
+    }
+    return batches;
+  }
+
+  // An earlier run from which a requested or completed run differs by the approving owner and by others.
+  std::optional<std::string> DescribeOtherOwnerSets() const {
+    for (const auto& [inputs, runs] : state_.ListRunHistories(approval_.query, approval_.recipient)) {
+      const std::string& other_owner = inputs.begin()->second.begin()->first;
+      if (other_owner == approval_.owner || !IsRetained(inputs)) continue;
+      const SnapshotVersions& last_versions = runs.back().batch->record->versions;
+      std::vector<std::pair<const BatchRecord*, const BatchQuery*>> candidates;
+      for (const QueryRun& run : requested_runs_) {
+        const auto has_equal_version = [&](const std::string& table) {
+          return FindVersion(run.batch->record->versions, table, other_owner) ==
+                 FindVersion(last_versions, table, other_owner);
+        };
+        if (std::ranges::all_of(inputs | std::views::keys, has_equal_version))
+          candidates.emplace_back(&*run.batch->record, &run.GetQuery());
+      }
+      const std::vector<BatchRecord> completed_batches = ListCompletedBatches(last_versions);
+      for (const BatchRecord& batch : completed_batches)
+        candidates.emplace_back(&batch, &runs.back().GetQuery());
+      for (const auto& [batch, query] : candidates) {
+        const Runs subtractable_runs =
+            ListSubtractableRuns(state_, runs, *batch, *query, approval_.owner, other_owner);
+        if (subtractable_runs.empty()) continue;
+        const bool has_owner = state_.ListOwners(*batch, *query).contains(approval_.owner);
+        return FormatAbsenceNotice(has_owner ? "with" : "without", subtractable_runs.back());
       }
     }
     return std::nullopt;
