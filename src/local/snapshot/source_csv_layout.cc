@@ -32,6 +32,7 @@ constexpr std::array kPeriodLabels = {"period", "date_range", "from", "zeitraum"
 constexpr std::string_view kReportYearLabel =
     "((fiscal|financial|calendar|tax|report(ing)?)_)?(year|month|period)|fy|jahr|monat";
 constexpr std::string_view kYearOrMonth = "(19|20)[0-9]{2}(-?(0[1-9]|1[0-2]))?";
+constexpr std::string_view kDatedTitle = R"(\pL.*\s.*\b(19|20)[0-9]{2}([01][0-9]([0-3][0-9])?)?\b)";
 constexpr std::string_view kTitleWords =
     "report_export_extract_statement_title_list_summary_overview_sheet_table_data_bericht";
 
@@ -155,7 +156,10 @@ class LayoutFinder {
   }
 
   // Takes the first line and separator that name the most columns, so that an error can list the missing one.
-  void FindHeader(const std::vector<Line>& lines) {
+  // The lines of `--title-lines` are searched last, for a file that lacks the title.
+  void FindHeader(std::vector<Line> lines) {
+    std::ranges::rotate(
+        lines, std::ranges::upper_bound(lines, file_.csv_format.title_line_count, {}, &Line::number));
     std::pair<size_t, size_t> best_counts;  // of the table's columns, and of all fields
     for (const Line& line : lines) {
       if (best_counts.first == table_.columns.size()) break;
@@ -311,6 +315,7 @@ class LayoutFinder {
     const CsvRowSample sample(MakeCsvParser(file_, layout_.separator, data_.number), data_.text);
     uint64_t adjacent_line_number = header_line_number_;  // from there to the header, no line is empty
     std::map<LineKind, uint64_t> first_line_numbers;
+    bool resembles_row = false;
     for (const Line& line : std::views::reverse(lines)) {
       if (line.number >= header_line_number_) continue;
       CsvParser parser = MakeCsvParser(file_, layout_.separator, line.number);
@@ -321,12 +326,13 @@ class LayoutFinder {
       const LineKind kind = ClassifyLine(fields, line.number == adjacent_line_number, sample);
       if (kind == LineKind::kRow) FailRowAboveHeader(line.number);
       first_line_numbers[kind] = line.number;
+      if (kind == LineKind::kSingleText) resembles_row |= !sample.IsEmpty() || !IsDatedTitle(fields[0].text);
     }
     auto line = first_line_numbers.find(LineKind::kLabeledValue);
     if (first_line_numbers.size() == 1 && first_line_numbers.contains(LineKind::kSingleText)) {
       line = first_line_numbers.begin();
       // A row with one NULL is common, and one with nothing but NULLs in several columns is rare.
-      if (layout_.field_names.size() == 2 && line->second == adjacent_line_number)
+      if (resembles_row && layout_.field_names.size() == 2 && line->second == adjacent_line_number)
         FailRowAboveHeader(line->second);
     }
     if (line == first_line_numbers.end()) return;
@@ -415,6 +421,13 @@ class LayoutFinder {
       if (word.size() > kMinWordLength && word.ends_with('s')) word.remove_suffix(1);
       return word.size() >= kMinWordLength && name.find(word) != std::string::npos;
     });
+  }
+
+  // Such as `Overdrafts 2026-12-31`.
+  bool IsDatedTitle(std::string_view text) const {
+    const std::string sql =
+        fmt::format("SELECT 1 WHERE regexp_matches({}, {})", QuoteString(text), QuoteString(kDatedTitle));
+    return !database_.GetConnection().QueryRows(sql).rows.empty();
   }
 
   // Such as `As of,2026-12-31`.

@@ -14,6 +14,7 @@ class CsvRowSample {
   // `text` starts below the header. The sample ends before a malformed record.
   CsvRowSample(CsvParser parser, std::string_view text);
 
+  bool IsEmpty() const { return first_values_.empty(); }
   // Whether some row's first field equals `text`, apart from surrounding spaces.
   bool HasFirstValue(std::string_view text) const;
   // Whether the sample is empty, or some row's first field has the GetTextPattern of `text`.

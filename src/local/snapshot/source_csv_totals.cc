@@ -21,6 +21,9 @@ constexpr std::string_view kLikelyLabel =
     R"((?im)^[\pZ*]*(total[se]?|totaal|sum|sum+[ae]|somme|(ins)?gesamt)[\pZ:*.]*$)";
 constexpr std::string_view kPossibleLabel =
     R"((?im)(^|[\pZ*-])(grand_?|sub_?|eind|gesamt|zwischen|end)?(total[se]?|totaal|sum|sum+[ae]|somme|(ins)?gesamt|ergebnis|all)($|[\pZ:*.]))";
+// These count only in a last row that has an exact sum.
+constexpr std::string_view kTrailerLabel =
+    R"((?im)^[\pZ*]*(trailer|trl|footer|overall|totaux|totali|totales|totalt|summen|razem|celkem|toplam|итого|всего|合計|合计|总计|합계)[\pZ:*.]*$)";
 constexpr std::string_view kLabelFragment = R"((?i)tota+l|\bsum(m[ae])?\b|gesamt)";
 // A company's name starts with the word instead.
 constexpr std::string_view kTrailingLabel = R"((?im)\pZtotals?[\pZ:*.]*$)";
@@ -94,6 +97,19 @@ class TotalFinder {
     return trailer.number != 0 ? trailer : TotalRow{FindTotalInFooter()};
   }
 
+  // Whether the last row is a total that includes the row above it, although that row is the sum of the
+  // others. Such a row is data, like the posting that balances a journal.
+  bool IncludesBalancingRow() const {
+    return std::ranges::any_of(std::views::keys(layout_.column_fields), [&](size_t column) {
+      return IsNumberType(table_.columns[column].type) &&
+             ClassifyNumber(column, row_count_) == Summary::kSum &&
+             ClassifyNumber(column, row_count_ - 1) == Summary::kSum;
+    });
+  }
+
+  // Of the last row. Requires a call of FindTotalRow.
+  bool HasTotalLabel() const { return has_possible_label_ || MatchesLastLabels(kTrailerLabel); }
+
  private:
   TotalRow FindTotalOfAllRows() {
     DescribeLastRow();
@@ -124,10 +140,11 @@ class TotalFinder {
     return {number == 0 && has_likely_label_ && format_.total_row == "skip" ? row_count_ : number};
   }
 
-  // Such as `TRAILER,1002345.67,`. The last posting of a journal can equal the sum of the others too, but it
-  // has all of its fields.
+  // Such as `TRAILER,1002345.67,`. The last posting of a journal can equal the sum of the others too, so a
+  // row without kTrailerLabel is never certain.
   TotalRow FindTotalWithUnknownLabel() const {
-    const bool is_sparse = has_empty_field_ || !MatchesLastLabels(R"(\S\s*\n\s*\S)");
+    const bool has_several_texts = MatchesLastLabels(R"(\S\s*\n\s*\S)");
+    const bool is_sparse = has_empty_field_ || !has_several_texts;
     const bool has_many_rows = row_count_ >= kMinRowsOfUnknownLabel;
     if (!has_label_ || (!is_sparse && format_.total_row != "skip")) return {};
     // Few round numbers, such as the bounds 30, 60, 90 and 180, often end with their sum.
@@ -135,7 +152,20 @@ class TotalFinder {
     if (!MayEndWithNonzeroSum()) return {};
     const bool has_own_number = HasOwnNumber();
     if ((has_own_number && !(has_gap_ && has_many_rows)) || !HasStrongSum()) return {};
-    return {row_count_, (is_sparse && !has_own_number) || IsInvalidAsData(), !has_gap_};
+    if (!MatchesLastLabels(kTrailerLabel))
+      return {has_several_texts && ContinuesNumbering() ? 0 : row_count_};
+    return {row_count_, (is_sparse && !has_own_number) || IsInvalidAsData(), !has_gap_ || has_several_texts};
+  }
+
+  // Whether some column increases by one in every row, including the last.
+  bool ContinuesNumbering() const {
+    return std::ranges::any_of(std::views::keys(layout_.column_fields), [&](size_t column) {
+      return IsNumberType(table_.columns[column].type) &&
+             IsSet(QueryRows(
+                 fmt::format("SELECT count(base) = count(*) AND min(base) = max(base) "
+                             "FROM (SELECT TRY_CAST({} AS BIGINT)::HUGEINT - position AS base FROM {})",
+                             GetPositionalName(column), rows_))[0][0]);
+    });
   }
 
   // A necessary condition for HasStrongSum, at a fraction of its cost. It is true if a column may have
@@ -488,7 +518,8 @@ void CountCsvRows(TaskDatabase& database, const TableDefinition& table, const Cs
                   SourceFile& file) {
   file.row_count = reader.GetRowCount();
   if (file.csv_format.total_row == "keep") return;
-  TotalRow total = TotalFinder(database, table, file.csv_format, reader, file.row_count).FindTotalRow();
+  TotalFinder finder(database, table, file.csv_format, reader, file.row_count);
+  TotalRow total = finder.FindTotalRow();
   if (total.is_certain && file.csv_format.total_row == "skip") {
     file.has_total_row = true;
     if (total.may_be_coincidence) {
@@ -499,7 +530,11 @@ void CountCsvRows(TaskDatabase& database, const TableDefinition& table, const Cs
     }
     CsvFormat format = file.csv_format;
     format.total_row.clear();
-    total = {TotalFinder(database, table, format, reader, --file.row_count).FindTotalRow().number};
+    TotalFinder remainder_finder(database, table, format, reader, --file.row_count);
+    total = {remainder_finder.FindTotalRow().number};
+    if (total.number != 0 && total.number == file.row_count && !remainder_finder.HasTotalLabel() &&
+        finder.IncludesBalancingRow())
+      return;
   }
   if (total.number == 0) return;
   throw UserError(fmt::format(

@@ -787,6 +787,24 @@ TEST(CsvConversionTest, FindsAnExactSumUnderAnyLabel) {
   EXPECT_THAT(ReadCsv(columns, rows + posting, {.total_row = "skip"}), HasSubstr("remove it"));
 }
 
+TEST(CsvConversionTest, NeverSkipsABalancingPosting) {
+  const std::string columns = "employee VARCHAR, account VARCHAR, amount DECIMAL(9,2)";
+  const CsvFormat skip_format{.total_row = "skip"};
+  std::string rows = "employee,account,amount\n";
+  for (int row = 1; row <= 10; ++row) rows += fmt::format("E{0},Wages,{0}.25\n", row);
+  for (const char* posting : {",Bank,57.50\n", "E11,,57.50\n"}) {
+    const std::string journal = rows + posting;
+    EXPECT_THAT(ReadCsv(columns, journal), HasSubstr("remove it, or state --total-row keep"));
+    EXPECT_THAT(ReadCsv(columns, journal, skip_format), HasSubstr("remove it, or state --total-row keep"));
+    EXPECT_EQ(ReadCsv(columns, journal + "Total,,115.00\n", skip_format),
+              ReadCsv(columns, journal, {.total_row = "keep"}));
+    EXPECT_THAT(ReadCsv(columns, journal + "Grand Total,,57.50\n", skip_format),
+                HasSubstr("looks like a total"));
+  }
+  EXPECT_THAT(ReadCsv(columns, rows + "Subtotal,,57.50\nTotal,,115.00\n", skip_format),
+              HasSubstr("remove it"));
+}
+
 TEST(CsvConversionTest, FindsATrailerInAnySpelling) {
   for (const auto& [amount, total] : std::vector<std::pair<std::string, std::string>>{
            {"150,25", "1502,50"}, {"150,25", "1.502,50"}, {"150", "1.500"}, {"(150.25)", "(1,502.50)"}}) {
