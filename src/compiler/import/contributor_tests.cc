@@ -588,6 +588,23 @@ std::set<ColumnReference> ContributorTests::ListEntityCandidates() const {
         candidates.insert({name, static_cast<size_t>(column - other.columns.begin())});
     }
   }
+  // Another input of a union can match its own scan of a candidate by an outer join or a subquery.
+  for (const Test& test : tests_) {
+    if (!IsEquality(test.predicate) || test.is_in_last_call) continue;
+    std::vector<ColumnReference> operands;
+    for (const ExpressionPtr& argument : test.predicate->arguments) {
+      const LeafColumns origins = TraceValue(argument);
+      if (!IsColumn(StripLosslessCasts(argument)) || origins.size() != 1) continue;
+      const auto& [leaf, index] = *origins.begin();
+      if (const TableDefinition* table = FindTable(leaf); table != nullptr && index != kCountColumnIndex)
+        operands.push_back({table->name, index});
+    }
+    for (size_t index = 0; operands.size() == 2 && index < 2; ++index) {
+      if (candidates.contains(operands[1 - index]) &&
+          std::ranges::count(candidates, operands[index].table, &ColumnReference::table) == 0)
+        candidates.insert(operands[index]);
+    }
+  }
   return candidates;
 }
 

@@ -131,6 +131,13 @@ ExtremeRowTests LineageTracer::TraceExtremeComparison(const ExpressionPtr& compa
 ExtremeRowTests LineageTracer::TraceExtremeCase(const ExpressionPtr& expression) {
   const std::vector<ExpressionPtr>& arguments = expression->arguments;
   ExtremeRowTests tests = TraceExtremeRows(arguments.back());
+  // A CASE that returns the operands of its inequality is least() or greatest(), and selects no rows.
+  if (arguments.size() == 3 && IsOrderComparison(arguments[0]) && IsTemporal(expression->type) &&
+      ContainsEqual(arguments[0]->arguments, arguments[1]) &&
+      ContainsEqual(arguments[0]->arguments, arguments[2])) {
+    tests.Merge(TraceExtremeRows(arguments[1]));
+    return tests;
+  }
   bool is_flag = GetColumns(arguments.back()).empty();
   bool has_later_value = !IsZeroOrNull(arguments.back());
   for (size_t end = arguments.size() - 1; end > 0; end -= 2) {

@@ -137,7 +137,14 @@ double JoinedCalendar::FindPeriod(const ExpressionPtr& label, const Origin& colu
   // A manifest or a distinct count is the same for a month and for a label that changes daily.
   if (has_known_rows_ || !options_.predates_logged_rows(column.column)) {
     const std::optional<DaysByLabels> groups = GroupDays({label});
-    return groups ? MeasurePeriod(*groups) : 0;
+    if (groups) return MeasurePeriod(*groups);
+    if (has_known_rows_ || leaf_.rows == leaf_.leaf || !ReadsOnly(label, GetColumns(leaf_.leaf)) ||
+        (day_ && !ReadsOnly(day_, GetColumns(leaf_.leaf))))
+      return 0;
+    // The log can hold the days and `label` without a column that a filter reads.
+    JoinedCalendar unfiltered = *this;
+    unfiltered.leaf_.rows = leaf_.leaf;
+    return unfiltered.FindPeriod(label, column);
   }
   const std::string& table = column.column.table;
   const auto infer_period = [&](double day_count) {

@@ -103,6 +103,7 @@ struct ThresholdTest {
   Origin column;
   ExpressionPtr threshold;
   const PickedRow* neighbor = nullptr;  // the row that has the value; null for the current one
+  bool is_upper_bound = false;          // whether the inequality holds for values below `threshold`
 };
 
 // The indexes of the ExtremeRows that a value separates from the other rows, by its result in them. A number

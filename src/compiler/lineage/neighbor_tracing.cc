@@ -60,21 +60,31 @@ ExtremeRowTests LineageTracer::TraceValidityInterval(const ExpressionPtr& compar
   std::erase_if(thresholds, [](const auto& entry) {
     return !entry.first.IsDirect() || !entry.first.origin.IsScanColumn();
   });
-  std::set<size_t> indexes;
+  const ExpressionPtr definition = StripCasts(FindDefinition(StripCasts(operand)));
+  const bool is_upper_bound = IsCallOf(comparison, {Function::kLess, Function::kLessEqual}) == (index == 0);
+  ExtremeRowTests tests;
   for (const Source& value : ListExactSources(TraceValue(operand))) {
-    if (!CanOrderRows(value)) continue;
-    const ThresholdTest test{value.origin, threshold, FindNeighbor(operand, value.origin)};
+    const bool is_gap = IsCallOf(definition, {Function::kSubtract}) &&
+                        std::ranges::count_if(definition->arguments, [&](const ExpressionPtr& argument) {
+                          return TraceValue(argument).contains(value);
+                        }) == 2;
+    if (!CanOrderRows(value) || is_gap) continue;
+    const ThresholdTest test{value.origin, threshold, FindNeighbor(operand, value.origin), is_upper_bound};
     for (const ThresholdTest& other : threshold_tests_) {
       const PickedRow* neighbor = test.neighbor != nullptr ? test.neighbor : other.neighbor;
       if (neighbor == nullptr || other.neighbor == test.neighbor || other.column != test.column ||
           !AreCloseThresholds(other.threshold, threshold))
         continue;
-      indexes.insert(AddExtremeRows(neighbor->partition, {value.origin.scan_id}, value.origin.column));
+      const size_t rows_index =
+          AddExtremeRows(neighbor->partition, {value.origin.scan_id}, value.origin.column);
+      tests.if_false.insert(rows_index);
+      // Two inequalities of one direction enclose no threshold if both hold.
+      if (other.is_upper_bound != is_upper_bound) tests.if_true.insert(rows_index);
       extreme_rows_.back().thresholds = thresholds;
     }
     threshold_tests_.push_back(test);
   }
-  return {indexes, indexes};
+  return tests;
 }
 
 }  // namespace tercet::lineage
