@@ -392,8 +392,28 @@ bool ContributorTests::CanSeparateContributors(const Test& test) const {
 
 bool ContributorTests::CanSwitchIdentifierTest(const ExpressionPtr& expression) const {
   const LeafColumns columns = TraceValue(expression);
-  if (!ReadsSeries(expression) || std::ranges::find_first_of(columns, identifiers_) == columns.end())
-    return false;
+  if (!ReadsSeries(expression)) return false;
+  bool reads_identifier = false;
+  std::set<ExpressionPtr> visited;
+  for (std::vector<ExpressionPtr> pending = {expression}; !pending.empty();) {
+    const ExpressionPtr part = pending.back();
+    pending.pop_back();
+    if (!visited.insert(part).second) continue;
+    // A NULL test of a stored identifier, as after an outer join, names no contributor.
+    if (IsCallOf(part, {Function::kIsNull, Function::kIsNotNull})) {
+      ExpressionPtr value = part->arguments[0];
+      while (IsColumn(value) && definitions_.contains(value->column)) value = definitions_.at(value->column);
+      if (IsColumn(value) && std::ranges::all_of(TraceValue(value), [&](const LeafColumn& origin) {
+            return FindTable(origin.leaf) != nullptr && GetColumns(origin.leaf).contains(value->column);
+          }))
+        continue;
+    }
+    if (IsColumn(part))
+      reads_identifier |=
+          std::ranges::find_first_of(identifiers_, origins_.at(part->column)) != identifiers_.end();
+    pending.insert(pending.end(), part->arguments.begin(), part->arguments.end());
+  }
+  if (!reads_identifier) return false;
   return std::ranges::any_of(columns, [&](const LeafColumn& column) {
     const auto limits_band = [&](const Test& test) {
       return std::ranges::count(TraceValue(test.predicate), column.leaf, &LeafColumn::leaf) > 0 &&
