@@ -5,6 +5,6 @@
 - **Cause.** The value was a date only where inference required one.
 - **Fix.** In a statement on the federation's tables it is a date, unless a string binds with fewer casts from or to VARCHAR (`untyped_values.cc`). A timestamp is converted by the same measure. Inference also covers the query of an EXPLAIN. A date is sent as text in a column that was described before the value was known.
 - **Failed.** Starting from strings and converting by bisection: the rows of an IN list gain only together.
-- **Remains.** `strftime(...) = ?` compares with the whole string, since the value cannot be told from psycopg's string of bug 54. A `setTimestamp` that is only output keeps its offset.
+- **Other forms.** Bugs 581 and 582.
 - **Tests.** `jdbc_date_stays_text.*`, `parameter_contexts.dates_and_timestamps`, `parameter_contexts.strings_with_form_of_date`; 85 statements through pgJDBC 42.5.5, asyncpg 0.27 and psycopg, compared with DuckDB and two earlier builds.
 - **Cost.** One child process per execution with such a value, instead of one per prepared statement.

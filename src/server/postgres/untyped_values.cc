@@ -39,12 +39,24 @@ json GetExpressionType(const json& expression) {
   return expression.value("return_type", expression.value(json::json_pointer("/value/type"), json::object()));
 }
 
-// The values, also within rows and lists, that are cast from or to a string. A string literal does not count.
+// Whether `cast` converts the ISO text of a date back to a DATE.
+bool IsDateRoundTrip(const json& cast) {
+  if (cast.at("return_type").value("id", "") != "DATE") return false;
+  const json& text = cast.at("child");
+  if (text.at("expression_class") == "BOUND_CAST")
+    return GetExpressionType(text.at("child")).value("id", "") == "DATE";
+  return text.value("name", "") == "strftime" &&
+         std::ranges::any_of(text.at("children"),
+                             [](const json& argument) { return FindStringConstant(argument) == "%Y-%m-%d"; });
+}
+
+// The values, also within rows and lists, that are cast from or to a string. A string literal does not count,
+// nor does a date's ISO text, which never equals a string with an offset.
 size_t CountStringConversions(const json& plan) {
   if (!IsBoundPlan(plan)) return kUnboundCost;
   size_t count = 0;
   for (const json* cast : ListExpressions(plan, "BOUND_CAST")) {
-    if (FindStringConstant(cast->at("child"))) continue;
+    if (FindStringConstant(cast->at("child")) || IsDateRoundTrip(*cast)) continue;
     std::set<std::string> paths;  // at which only one of the two types is a string
     for (const json& fields :
          {GetExpressionType(cast->at("child")).flatten(), cast->at("return_type").flatten()}) {

@@ -1,4 +1,4 @@
-"""A node whose start fails must exit, so that its supervisor starts it again."""
+"""A node that cannot create a thread at its start repeats the start, and never hangs."""
 
 import subprocess
 
@@ -23,20 +23,19 @@ def check_refused_threads(federation: Federation, node: str) -> None:
             )
             exit_code = process.poll()
             process.kill()
-        check_condition(has_ended, f"an exit or a start without thread {index}", "a node that hangs")
-        if exit_code is None:
+        check_condition(has_ended, f"a start after the refusal of thread {index}", "a node that hangs")
+        log_text = log_path.read_text()
+        check_condition(exit_code is None, f"no exit without thread {index}", f"{exit_code}: {log_text}")
+        if "event=start_failed" not in log_text:
             check_condition(index > 3, "the first threads to be refused", index)
             return
-        check_condition(
-            exit_code == 3, f"exit code 3 without thread {index}", f"{exit_code}: {log_path.read_text()}"
-        )
 
 
 def case_refused_thread_of_coordinator(federation: Federation) -> None:
-    """A coordinator exits with 3 whichever of its first threads it cannot create."""
+    """A coordinator starts whichever of its first threads is refused once."""
     check_refused_threads(federation, "a/coordinator")
 
 
 def case_refused_thread_of_worker(federation: Federation) -> None:
-    """A worker exits with 3 whichever of its first threads it cannot create."""
+    """A worker starts whichever of its first threads is refused once."""
     check_refused_threads(federation, "b/worker1")

@@ -103,3 +103,15 @@ def case_scale_that_depends_on_value(federation: Federation) -> None:
     with open_connection(federation) as connection:
         scales = [column.scale for column in connection.execute(sql, [Decimal("1.5")] * 2).description or []]
     check_condition(scales == [2, None, None], [2, None, None], scales)
+
+
+def case_date_beside_formatted_date(federation: Federation) -> None:
+    """pgJDBC's date equals the ISO text of that date."""
+    select = "SELECT count(*) FROM t WHERE"
+    expected_texts = {
+        (f"{select} trade_date = $1", DATE): "4",
+        (f"{select} strftime(trade_date, '%Y-%m-%d') = $1", DATE): "4",
+        (f"{select} strftime(trade_date, '%Y-%m-%d') IN ($1, $2)", DATE): "4",
+        (f"{select} trade_date::VARCHAR = $1", DATE): "4",
+    }
+    check_first_values(federation, expected_texts)
