@@ -8,4 +8,4 @@
 - **Rejected.** Ignoring a stalled batch's share: it may have written its checkpoints, or resume at any time, and both batches would then wait on a full disk for good.
 - **Tests.** `BatchQueueTest.BatchesOfOtherOwnersLeaveAReserveOfTheDisk`, `checkpoint_reservations.*`, `batch_suspension.owner_without_workers`.
 - **Cost.** Checkpoints can take 97.5% of the free space instead of 75%. A suspended batch repeats its unfinished queries. So that a short outage does not cost that, a batch with checkpoints is
-  suspended only after a stall as long as its run, or 30 minutes; the other batch waits meanwhile.
+  suspended only after a stall as long as its run, or 30 minutes; the other batch waits meanwhile. Bugs 573 and 577 changed that timeout.

@@ -71,7 +71,8 @@ struct BatchProgress {
   // Known only at the leader: the organizations that a public fault keeps from supplying needed inputs. For a
   // suspended batch, also those that have not loaded it yet.
   std::set<std::string> unavailable_suppliers;
-  bool has_checkpoints = false;  // likewise: a computing party holds the shares of a task
+  // Likewise: the workers of an owner have loaded the batch, so its local stage has started.
+  bool has_started_work = false;
 };
 
 struct RuntimeCoordinatorOptions {

@@ -230,7 +230,8 @@ ExpressionPtr DecomposeShape(const AggregateCall& call, CallRewriter& rewriter) 
   const ExpressionPtr exact = FindExactOperand(value);
   const bool is_integer = exact && exact->type.scale == 0;
   ExpressionPtr is_constant = MakePredicate(Function::kLessEqual, {variance, MakeReal(0)});
-  if (!is_integer && !rewriter.IsWindow())
+  if (!is_integer && !rewriter.IsWindow() &&
+      !rewriter.GetDecisions().GetAlternatives().contains(kOmitMomentRounding))
     is_constant = MakePredicate(Function::kOr, {is_constant, TestRepeatedValue(call, count, rewriter)});
   const ExpressionPtr null = MakeConstant({}, kDoubleType);
   if (call.function == Function::kSkewness) {

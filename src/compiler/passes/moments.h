@@ -9,7 +9,8 @@
 
 namespace tercet {
 
-// Alternative 1 omits moment_rounding.h. That can change a last bit, so the decision never enters a history.
+// Alternative 1 omits moment_rounding.h, and the test for equal values in skewness and kurtosis. That can
+// change rounding errors, so the decision never enters a history.
 inline const DecisionId kOmitMomentRounding{DecisionKind::kRewrite, "omit_moment_rounding"};
 
 bool IsMoment(const AggregateCall& call);

@@ -1,6 +1,6 @@
 #include "local/query/regex_rescans.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <regex>
 
@@ -16,15 +16,28 @@ constexpr const char* kAnyCharacter = ".";
 
 ExpressionPtr MakeText(std::string text) { return MakeConstant(std::move(text), kVarcharType); }
 
+bool HasOption(const ExpressionPtr& call, char option) {
+  const size_t index = call->function == Function::kStringSplitRegex ? 2 : 3;
+  if (call->arguments.size() <= index) return false;
+  const auto* options = std::get_if<std::string>(&call->arguments[index]->value);
+  return options != nullptr && options->find(option) != std::string::npos;
+}
+
 bool FindsAllMatches(const ExpressionPtr& call) {
   if (!IsCallOf(call, {Function::kRegexpReplace}))
     return IsCallOf(call, {Function::kRegexpExtractAll, Function::kStringSplitRegex});
-  const auto* options = std::get_if<std::string>(&call->arguments.back()->value);
-  return call->arguments.size() == 4 && options != nullptr && options->find('g') != std::string::npos;
+  return HasOption(call, 'g');
+}
+
+// False for operators and zero-width assertions.
+bool CanMatchCharacter(const std::string& element) {
+  static const std::regex kZeroWidth(R"([()|?*+^$]|\\[bBAz])");
+  return !std::regex_match(element, kZeroWidth);
 }
 
 // The one-character patterns that `pattern` repeats without a bound, if a match can bypass them. A repetition
-// that ends an alternative of the whole pattern is exempt, because its match covers the run.
+// that ends an alternative of the whole pattern is exempt, because its match covers the run. A repeated group
+// is represented by the alternation of the one-character patterns in it.
 std::set<std::string> ListBypassedElements(const std::string& pattern) {
   // An escape, a class or a UTF-8 character, and its unbounded quantifier.
   static const std::regex kToken(R"((\\[pPx]\{[^}]*\}|\\[pP].|\\x..|\\[0-7]{1,3}|\\[\s\S])"
@@ -36,18 +49,23 @@ std::set<std::string> ListBypassedElements(const std::string& pattern) {
     return {kAnyCharacter};
   std::set<std::string> elements;
   bool has_bypass = false;
-  int depth = 0;
+  std::vector<std::set<std::string>> open_groups;  // the one-character patterns of each
   for (std::sregex_iterator token(pattern.begin(), pattern.end(), kToken), end; token != end; ++token) {
     const std::string element = token->str(1);
     const bool is_repeated = token->length(2) > 0;
     const char next = token->suffix().length() == 0 ? '|' : *token->suffix().first;
-    if (element == "(") ++depth;
+    if (element == "(") open_groups.emplace_back();
     if (element == "|") has_bypass = true;
+    if (CanMatchCharacter(element)) {
+      for (std::set<std::string>& group : open_groups) group.insert(element);
+    }
     if (element == ")") {
-      --depth;
+      if (open_groups.empty()) return {kAnyCharacter};
+      const std::string alternation = fmt::format("{}", fmt::join(open_groups.back(), "|"));
+      open_groups.pop_back();
       has_bypass |= next == '?' || next == '{' || (is_repeated && !elements.empty());
-      if (is_repeated && (depth > 0 || next != '|')) elements.insert(kAnyCharacter);
-    } else if (is_repeated && (depth > 0 || next != '|')) {
+      if (is_repeated && (!open_groups.empty() || next != '|')) elements.insert(alternation);
+    } else if (is_repeated && (!open_groups.empty() || next != '|')) {
       elements.insert(element);
     }
   }
@@ -59,6 +77,9 @@ std::set<std::string> ListBypassedElements(const std::string& pattern) {
 ExpressionPtr TestRegexRescans(const ExpressionPtr& call) {
   if (!FindsAllMatches(call)) return nullptr;
   const auto* pattern = std::get_if<std::string>(&call->arguments[1]->value);
+  // string_split_regex ignores its options unless `pattern` is constant.
+  if (HasOption(call, 'l') && (pattern != nullptr || call->function != Function::kStringSplitRegex))
+    return nullptr;
   if (pattern == nullptr) {
     return MakeConjunction(
         {MakePredicate(Function::kRegexpMatches, {call->arguments[1], MakeText(R"(\||\)[?*+{])")}),

@@ -77,6 +77,8 @@ BatchSchedule BatchLeader::UpdateSchedule(const BatchReports& reports,
     for (TaskIndex index = 0; index < tasks_.size(); ++index) AdvanceRun(index, now);
     // Every organization sees the delays, and the duration of a local stage depends on private rows.
     for (const std::string& supplier : late_suppliers_) AddDelay(supplier, "the local stage of an owner");
+  } else if (!are_parties_ready) {
+    late_suppliers_ = unavailable_suppliers_;  // a party's outage does not end a stall
   }
   ObserveAvailability(now);
   BatchSchedule schedule{.plan_hash = graph_->GetPlan().hash,
@@ -267,6 +269,8 @@ void BatchLeader::ObserveSupplies() {
   for (const StageNode& stage : graph_->GetStages()) {
     for (const std::string& supplier : std::views::keys(stage.supplies)) {
       const BatchReport* report = FindReport(supplier);
+      has_started_supplier_ |=
+          report != nullptr && report->is_ready && !stage.supplies.at(supplier).layouts.empty();
       bool is_late = false;
       for (TaskIndex index = stage.first_task; index < stage.first_task + stage.task_count; ++index) {
         Task& task = tasks_[index];

@@ -38,6 +38,8 @@ class BatchLeader {
   // The least ticket of a proposed or started run.
   std::optional<uint64_t> FindFirstActiveTicket() const;
   bool IsSuspended() const { return is_suspended_; }
+  // Whether the workers of any supplier with a local stage have loaded the batch.
+  bool HasStartedSupplier() const { return has_started_supplier_; }
   // See BatchProgress::unavailable_suppliers.
   const std::set<std::string>& GetUnavailableSuppliers() const { return unavailable_suppliers_; }
 
@@ -90,6 +92,7 @@ class BatchLeader {
   std::set<std::string> unavailable_suppliers_;
   // By supplier: since when its coordinator has responded without having started the batch.
   std::map<std::string, RuntimeClock::time_point> start_wait_times_;
+  bool has_started_supplier_ = false;
   bool has_adopted_checkpoints_ = false;
   std::string failure_;
   SettingsByOwner settings_;

@@ -67,11 +67,7 @@ void Leader::FillProgress(const std::string& batch_id, BatchProgress& progress) 
   const auto batch = std::ranges::find(batches_, batch_id, &Batch::id);
   if (batch == batches_.end()) return;
   progress.unavailable_suppliers = batch->leader.GetUnavailableSuppliers();
-  for (const Follower& follower : std::views::values(followers_)) {
-    const BatchReport* report = FindValue(follower.report.GetState(), batch_id);
-    if (report == nullptr) continue;
-    for (const auto& [task, record] : report->checkpoints) progress.has_checkpoints |= record.has_shares;
-  }
+  progress.has_started_work = batch->leader.HasStartedSupplier();
 }
 
 void Leader::PublishSchedule(RuntimeClock::time_point now, RuntimeClock::time_point cutoff) {

@@ -3,16 +3,20 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
 #include "server/coordinator/batch_queue.h"
 
 namespace tercet {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StallHistory, run_seconds, stall_seconds, finished_task_count,
+                                   has_started_work)
+
 namespace {
 
-// A stall, or its end, counts once it has lasted this long.
-constexpr std::chrono::seconds kMinStateDuration{3};
-// A batch with checkpoints keeps them for as long again as it had run, up to this limit.
-constexpr std::chrono::minutes kMaxRetentionDuration{30};
+// Has the history of each running batch that has had a stall of kStoreInterval.
+constexpr std::string_view kHistoryFileName = "stall_histories.json";
+constexpr std::chrono::seconds kStoreInterval{10};
 
 Suspensions ListSuspensions(const std::vector<LoggedBatch>& batches) {
   Suspensions suspensions;
@@ -115,42 +119,76 @@ Suspensions ChooseSuspensions(const std::vector<LoggedBatch>& batches,
   return planner.ResumeBatches(suspensions) ? suspensions : planner.SuspendBatches(suspensions);
 }
 
+BatchSuspender::BatchSuspender(const CoordinatorContext& context) : context_(context) {
+  const std::filesystem::path path = context_.state_directory / kHistoryFileName;
+  try {
+    if (std::filesystem::exists(path))
+      stored_histories_ = nlohmann::json::parse(ReadFile(path, context_.file_system)).get<StallHistories>();
+  } catch (const std::exception& error) {
+    spdlog::warn("event=stall_histories_unreadable error=\"{}\"", error.what());
+  }
+}
+
+StallHistory BatchSuspender::GetInitialHistory(const LoggedBatch& batch) const {
+  const auto entry = stored_histories_.find({batch.record->batch_id, batch.queue_index});
+  if (entry != stored_histories_.end()) return entry->second;
+  // The batch may have run since its acceptance, under an earlier process.
+  return {.run_seconds = static_cast<double>(std::max<int64_t>(0, start_unix_time_ - batch.unix_time))};
+}
+
 std::optional<std::string> BatchSuspender::FindAwaitedOrganization(const LoggedBatch& batch) {
   const std::optional<BatchProgress> progress = context_.runtime.GetProgress(batch.record->batch_id);
   if (batch.suspension ? !batch.suspension->is_probe : !progress) return std::nullopt;
   const Clock::time_point now = Clock::now();
-  // The batch may have run since its acceptance, under an earlier process.
-  const std::chrono::seconds earlier_duration(std::max<int64_t>(0, start_unix_time_ - batch.unix_time));
-  Observation& observation =
-      observations_
-          .try_emplace({batch.record->batch_id, batch.queue_index}, Observation{now - earlier_duration, now})
+  StallTimer& timer =
+      timers_.try_emplace({batch.record->batch_id, batch.queue_index}, GetInitialHistory(batch), now)
           .first->second;
-  const bool is_stalled =
-      !progress ||
-      (batch.suspension ? progress->unavailable_suppliers.contains(batch.suspension->awaited_organization)
-                        : !progress->unavailable_suppliers.empty());
-  if (std::exchange(observation.is_stalled, is_stalled) != is_stalled) observation.change_time = now;
-  Clock::duration timeout = kMinStateDuration;
   if (batch.suspension) {
-    if (!is_stalled && now - observation.change_time >= timeout) return std::nullopt;
-    return batch.suspension->awaited_organization;
+    const std::string& organization = batch.suspension->awaited_organization;
+    timer.AddSample({.is_stalled = !progress || progress->unavailable_suppliers.contains(organization)}, now);
+    if (timer.HasRecovered()) return std::nullopt;
+    return organization;
   }
-  if (progress->has_checkpoints)
-    timeout +=
-        std::min<Clock::duration>(observation.change_time - observation.start_time, kMaxRetentionDuration);
-  if (!is_stalled || now - observation.change_time < timeout) return std::nullopt;
+  timer.AddSample({.is_stalled = !progress->unavailable_suppliers.empty(),
+                   .has_started_work = progress->has_started_work,
+                   .finished_task_count = progress->finished_task_count},
+                  now);
+  if (!timer.HasTimedOut()) return std::nullopt;
   return *progress->unavailable_suppliers.begin();
+}
+
+void BatchSuspender::StoreHistories(const std::vector<LoggedBatch>& batches) {
+  StallHistories histories;
+  for (const LoggedBatch& batch : batches) {
+    if (batch.suspension) continue;
+    const BatchKey key{batch.record->batch_id, batch.queue_index};
+    const StallHistory history =
+        timers_.contains(key) ? timers_.at(key).GetHistory() : GetInitialHistory(batch);
+    if (stored_histories_.contains(key) ||
+        std::chrono::duration<double>(history.stall_seconds) >= kStoreInterval)
+      histories[key] = history;
+  }
+  if (histories == stored_histories_ || (!histories.empty() && Clock::now() < next_store_time_)) return;
+  next_store_time_ = Clock::now() + kStoreInterval;
+  stored_histories_ = std::move(histories);
+  try {
+    WriteFileAtomically(context_.state_directory / kHistoryFileName, nlohmann::json(stored_histories_).dump(),
+                        context_.file_system);
+  } catch (const std::exception& error) {
+    spdlog::warn("event=stall_histories_not_stored error=\"{}\"", error.what());
+  }
 }
 
 void BatchSuspender::UpdateSuspensions() {
   const std::vector<LoggedBatch> batches = context_.log.ReadState(ListQueuedBatches);
-  auto earlier_observations = std::exchange(observations_, {});
+  auto earlier_timers = std::exchange(timers_, {});
   std::map<std::string, std::string> awaited_organizations;
   for (const LoggedBatch& batch : batches) {
-    observations_.insert(earlier_observations.extract({batch.record->batch_id, batch.queue_index}));
+    timers_.insert(earlier_timers.extract({batch.record->batch_id, batch.queue_index}));
     if (const auto organization = FindAwaitedOrganization(batch))
       awaited_organizations[batch.record->batch_id] = *organization;
   }
+  StoreHistories(batches);
   const Suspensions suspensions = ChooseSuspensions(batches, awaited_organizations, context_.federation,
                                                     context_.log.ReadState(ListLargePublicVersions));
   if (suspensions == ListSuspensions(batches)) return;

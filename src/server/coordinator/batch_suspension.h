@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "server/coordinator/context.h"
+#include "server/coordinator/stall_timer.h"
 
 namespace tercet {
 
@@ -28,25 +29,25 @@ Suspensions ChooseSuspensions(const std::vector<LoggedBatch>& batches,
 // Not thread-safe. `context` must outlive it.
 class BatchSuspender {
  public:
-  explicit BatchSuspender(const CoordinatorContext& context) : context_(context) {}
+  explicit BatchSuspender(const CoordinatorContext& context);
 
   // Logs the result of ChooseSuspensions if it has changed. The first computing party calls it repeatedly.
   void UpdateSuspensions();
 
  private:
-  using Clock = std::chrono::steady_clock;
+  using Clock = StallTimer::Clock;
+  using BatchKey = std::pair<std::string, uint64_t>;  // batch ID and queue index
+  using StallHistories = std::map<BatchKey, StallHistory>;
 
-  struct Observation {
-    Clock::time_point start_time;
-    Clock::time_point change_time;  // of `is_stalled`
-    bool is_stalled = false;
-  };
-
+  StallHistory GetInitialHistory(const LoggedBatch& batch) const;
   std::optional<std::string> FindAwaitedOrganization(const LoggedBatch& batch);
+  void StoreHistories(const std::vector<LoggedBatch>& batches);
 
   const CoordinatorContext& context_;
   const int64_t start_unix_time_ = std::time(nullptr);
-  std::map<std::pair<std::string, uint64_t>, Observation> observations_;  // by batch ID and queue index
+  std::map<BatchKey, StallTimer> timers_;
+  StallHistories stored_histories_;
+  Clock::time_point next_store_time_;
 };
 
 }  // namespace tercet

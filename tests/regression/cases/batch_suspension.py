@@ -1,6 +1,9 @@
 """Stalled batches yield to the batches of other owners, and finish once their owner returns (R10)."""
 
 import itertools
+import json
+import time
+from collections.abc import Callable
 
 from checkpoint_reservations import FREE_BYTES, format_statfs_injection
 from hung_disks import inject_fault
@@ -31,7 +34,17 @@ def wait_for_start(federation: Federation, batch_id: str) -> None:
     )
 
 
-def submit_large_batches(federation: Federation, *absent_nodes: str) -> None:
+def wait_for_stall_history(federation: Federation) -> dict[str, float]:
+    """Returns the history that the leader has stored for the only stalled batch."""
+    path = federation.state_directory / "a/state/coordinator/stall_histories.json"
+    check_condition(wait_until(path.exists, 120), str(path), "no file")
+    [(_, history)] = json.loads(path.read_text())
+    return history
+
+
+def submit_large_batches(
+    federation: Federation, *absent_nodes: str, before_submission: Callable[[str], None] = lambda table: None
+) -> None:
     """Submits batch_t, of d and e, and then batch_u. Each needs over half of the checkpoint limit."""
     federation.start_nodes(
         "".join(f"CREATE TABLE {table} (id BIGINT NOT NULL, amount INTEGER);" for table, _, _ in TABLES),
@@ -56,6 +69,7 @@ def submit_large_batches(federation: Federation, *absent_nodes: str) -> None:
     with inject_fault(federation, "a/worker1", "statfs", format_statfs_injection(FREE_BYTES)):
         check_condition(wait_until(has_reduced_capacity, 120), "a refusal for disk space", "a timeout")
         for table in "tu":
+            before_submission(table)
             check_success(
                 federation.run_command("submit", query_files[table], "--batch-id", f"batch_{table}"),
                 "`submit`",
@@ -86,3 +100,42 @@ def case_answers_after_resumption(federation: Federation) -> None:
                 "fetch", batch_id, status["queries"][4]["name"], "--format", "csv"
             )
             check_rows(result, [[str(len(OWNERS[table]) + 4)]])
+
+
+def case_retention_of_local_stage(federation: Federation) -> None:
+    """A batch whose local stage has started at e is suspended only after a stall of 30 s."""
+    submission_times = {}
+    run_directory = federation.state_directory / "e/state/worker1/runtime/runs"
+
+    def prepare_submission(table: str) -> None:
+        submission_times[table] = time.monotonic()
+        if table == "u":
+            check_condition(wait_until(lambda: any(run_directory.glob("*")), 120), "local runs at e", "none")
+            wait_for_delay(federation, "batch_t", "the local stage of an owner")
+            # Requires round trips from the worker of e to the leader, as its report of batch_t does.
+            federation.load_table("e", "v", "SELECT 2 AS id, 1 AS amount", "--hide-few-values")
+
+    submit_large_batches(federation, "d/worker1", before_submission=prepare_submission)
+    wait_for_delay(federation, "batch_t", "d, which cannot supply inputs")
+    seconds = time.monotonic() - submission_times["t"]
+    check_condition(seconds >= 30, "a suspension after at least 30 s", seconds)
+
+
+def case_stall_across_restart_of_leader(federation: Federation) -> None:
+    """A restarted leader does not count the earlier stall as run time."""
+    federation.start_nodes("CREATE TABLE t (amount INTEGER);", '[tables.t]\nowners = ["d"]\n', "abcd")
+    federation.load_table("d", "t", "SELECT 1 AS amount")
+    query_file = write_approved_query(federation, "SELECT sum(amount) FROM t", "d")
+    federation.control_nodes("kill", "d")
+    submission_time = time.monotonic()
+    check_success(federation.run_command("submit", query_file, "--batch-id", "batch_t"), "`submit`")
+    wait_for_stall_history(federation)
+    federation.control_nodes("kill", "a/coordinator")
+    earlier = wait_for_stall_history(federation)
+    federation.control_nodes("restart", "a/coordinator")
+    check_condition(
+        wait_until(lambda: wait_for_stall_history(federation) != earlier, 120), "an update", earlier
+    )
+    run_seconds = wait_for_stall_history(federation)["run_seconds"]
+    max_seconds = time.monotonic() - submission_time - earlier["stall_seconds"]
+    check_condition(run_seconds <= max_seconds, f"run_seconds <= {max_seconds}", run_seconds)

@@ -85,6 +85,22 @@ TEST_F(BatchLeaderTest, RunsTasksInDependencyOrderAndReleasesUnneededShares) {
   EXPECT_THAT(RunPass(), IsEmpty());
 }
 
+TEST_F(BatchLeaderTest, OutageOfAPartyDoesNotEndTheUnavailabilityOfASupplier) {
+  BatchPlan plan = MakeGraph()->GetPlan();
+  plan.hybrid_indexes.emplace_back().organization = "d";
+  plan.inputs.emplace_back(IndexInput{});
+  plan.program.stages[0].inputs.push_back({.source = StageInput::Source::kSupplier});
+  leader_.emplace(std::make_shared<const TaskGraph>(std::make_shared<const BatchPlan>(plan), kParties), 0);
+  RunPass();
+  EXPECT_THAT(leader_->GetUnavailableSuppliers(), ElementsAre("d"));
+  reports_["b"].is_ready = false;
+  RunPass();
+  EXPECT_THAT(leader_->GetUnavailableSuppliers(), ElementsAre("d"));
+  reports_["d"] = reports_["a"];
+  RunPass();
+  EXPECT_THAT(leader_->GetUnavailableSuppliers(), IsEmpty());
+}
+
 TEST_F(BatchLeaderTest, RetryKeepsItsTicket) {
   const uint64_t ticket = StartRun(0).ticket;
   reports_["b"].runs[0].state = RunState::kFailed;
