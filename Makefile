@@ -12,13 +12,13 @@ CPP_FILES = $(shell find src tests benchmarks -name '*.cc' -o -name '*.h')
 # A regular expression: `make tidy TIDY_FILES=src/net/` runs clang-tidy on that directory only.
 TIDY_FILES ?= .
 
-.PHONY: build test demo package lint check-format check-python tidy format sanitize environment clean
+.PHONY: build test demo package lint check-format check-python tidy format sanitize environment connectors clean
 .NOTPARALLEL:
 
 build: build/release/build.ninja
 	$(BIN)/cmake --build build/release -j $(JOBS) --target tercet
 
-test: build/release/build.ninja
+test: build/release/build.ninja connectors
 	$(BIN)/cmake --build build/release -j $(JOBS)
 	$(BIN)/ctest --test-dir build/release -j $(JOBS) --output-on-failure
 	$(BIN)/python -m pytest -n $(PYTEST_JOBS) --dist loadgroup
@@ -63,6 +63,14 @@ clean:
 
 build/%/build.ninja: CMakePresets.json | environment
 	$(BIN)/cmake --preset $*
+
+# The libraries of `snapshot add --source` need three versions of Python (journal/external_sources.md).
+connectors: $(foreach name,adbc iceberg storage,build/connectors/$(name)/environment.yml)
+
+build/connectors/%/environment.yml: src/connectors/environments/%.yml
+	rm -rf $(@D)
+	CONDA_ALWAYS_YES=true MAMBA_ALWAYS_YES=true "$(CONDA)" env create --quiet --prefix "$(CURDIR)/$(@D)" --file $<
+	cp $< $@
 
 # A symbolic link points to an environment that several checkouts share, and is left as it is.
 environment: $(if $(shell test -L .env && echo shared),,.env/environment.yml)

@@ -9,7 +9,7 @@ set_target_properties(tercet PROPERTIES INSTALL_RPATH "$ORIGIN/../lib" BUILD_WIT
 install(CODE [[file(RPATH_SET FILE "$ENV{DESTDIR}${CMAKE_INSTALL_PREFIX}/bin/tercet" NEW_RPATH "$ORIGIN/../lib")]])
 install(FILES README.md DESTINATION share/tercet OPTIONAL)
 install(DIRECTORY packaging/systemd packaging/prometheus DESTINATION share/tercet USE_SOURCE_PERMISSIONS)
-install(DIRECTORY docs examples DESTINATION share/tercet PATTERN __pycache__ EXCLUDE PATTERN expected EXCLUDE)
+install(DIRECTORY docs examples src/connectors DESTINATION share/tercet PATTERN __pycache__ EXCLUDE PATTERN expected EXCLUDE)
 
 set(CPACK_GENERATOR TGZ)
 set(CPACK_SOURCE_GENERATOR "")

@@ -240,6 +240,7 @@ NodeConfig LoadNodeConfig(const fs::path& path) {
                    fmt::format("other nodes cannot dial {}; give this machine's name", host));
   }
   config.state_directory = reader.ReadPath("state_directory");
+  if (reader.HasKey("sources_file")) config.sources_file = reader.ReadPath("sources_file");
   if (reader.HasKey("import_directory")) config.import_directory = reader.ReadPath("import_directory");
   config.thread_count = reader.ReadCount("thread_count", kMaxThreadCount, GetCoreCount());
   config.memory_budget_bytes = kMebibyte * reader.ReadCount("memory_budget_mib", kMaxMemoryBudgetMib,
@@ -275,6 +276,7 @@ void SaveNodeConfig(const NodeConfig& config, const fs::path& path) {
   table.insert("listen_address", config.listen_address);
   table.insert("state_directory", config.state_directory.string());
   if (!config.advertised_address.empty()) table.insert("advertised_address", config.advertised_address);
+  if (!config.sources_file.empty()) table.insert("sources_file", config.sources_file.string());
   if (!config.import_directory.empty()) table.insert("import_directory", config.import_directory.string());
   if (config.thread_count > 0) table.insert("thread_count", static_cast<int64_t>(config.thread_count));
   if (config.memory_budget_bytes > 0) {

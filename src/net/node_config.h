@@ -58,6 +58,7 @@ struct NodeConfig {
   size_t replica_count = kDefaultReplicaCount;  // of each segment; coordinators only
   std::string failure_domain;                   // workers only; those without a name share one domain
   AlertConfig alerts;
+  std::filesystem::path sources_file;  // optional: a worker's external sources (docs/sources.md)
 };
 
 // The configuration of a user's commands. A user talks only to nodes of the user's own organization.

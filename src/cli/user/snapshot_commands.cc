@@ -201,7 +201,8 @@ void RunAdd(const AddOptions& options) {
   const auto start_time = std::chrono::steady_clock::now();
   if (options.table_directories.empty() && options.request.table.empty())
     throw CLI::RequiredError("table or --all");
-  if (options.table_directories.empty() && options.paths.empty() && !options.is_empty) {
+  if (options.table_directories.empty() && options.paths.empty() && !options.is_empty &&
+      options.request.source.name.empty()) {
     throw UserError("name the snapshot's files, or pass --empty for a snapshot without rows");
   }
   if (!options.request.business_date.empty()) ParseIsoDate(options.request.business_date);
@@ -317,6 +318,25 @@ void AddChangeOptions(CLI::App& command, AddOptions& options) {
       ->group(group);
 }
 
+void AddSourceOptions(CLI::App& command, ExternalSource& source) {
+  const std::string group = "Databases, object stores and lakehouse tables";
+  CLI::Option* name =
+      command.add_option("--source", source.name, "The workers read this source of their sources_file")
+          ->type_name("NAME")
+          ->excludes("files", "--all", "--on-workers", "--empty")
+          ->group(group);
+  name->needs(command.add_option("--from", source.location, "The table or path within the source")
+                  ->type_name("LOCATION")
+                  ->needs(name)
+                  ->group(group));
+  command
+      .add_option("--source-version", source.version,
+                  "A Delta version, or an Iceberg snapshot ID, tag or branch; default: the current one")
+      ->type_name("VERSION")
+      ->needs(name)
+      ->group(group);
+}
+
 void AddAddCommand(CLI::App& parent) {
   auto [command, options] =
       AddClientCommand(parent, "add", "Validate files and store them as a new version of a table", RunAdd);
@@ -357,6 +377,7 @@ void AddAddCommand(CLI::App& parent) {
                    "Do not publish which columns have few distinct values");
   command.add_flag("--dry-run", options.request.is_dry_run,
                    "Validate the files and print the manifest, without storing or publishing it");
+  AddSourceOptions(command, options.request.source);
   AddChangeOptions(command, options);
   AddRetentionOptions(command, options.retention);
   AddCsvFormatOptions(command, options.csv);

@@ -18,6 +18,13 @@ namespace tercet {
 // "2026-12-31 23:59:00 UTC"
 std::string FormatUnixTime(int64_t unix_time);
 
+// Rows that the workers read from a database, an object store or a lakehouse table (docs/sources.md).
+struct ExternalSource {
+  std::string name;      // in the workers' sources_file; empty: none
+  std::string location;  // a table or path within the source
+  std::string version;   // of an Iceberg or Delta table; empty: the current one
+};
+
 struct AddSnapshotRequest {
   std::string table;
   std::vector<std::string> files;  // on the client's machine; uploaded to the workers
@@ -45,6 +52,7 @@ struct AddSnapshotRequest {
   bool hides_small_totals = false;
   bool covers_all_tables = false;  // with the other requests of its delivery
   bool allows_same_date = false;   // of an append and an earlier one
+  ExternalSource source;           // instead of `files` and `worker_patterns`
 };
 
 struct SnapshotInfo {

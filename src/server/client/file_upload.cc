@@ -10,6 +10,7 @@
 #include "common/input_file_stream.h"
 #include "common/threads.h"
 #include "local/ingest/source_integrity.h"
+#include "server/sources/source_read.h"
 
 namespace tercet {
 namespace {
@@ -66,6 +67,10 @@ std::vector<SourceLocation> FileUpload::UploadFiles(const std::vector<std::strin
       kMaxConcurrentFiles);
   file_count_ += paths.size();
   return locations;
+}
+
+std::vector<SourceLocation> FileUpload::ReadSource(const std::string& table, const ExternalSource& source) {
+  return ReadExternalSource(transport_, workers_, {upload_id_, table, source, workers_.size()}, timeout_);
 }
 
 SourceLocation FileUpload::UploadFile(const std::string& path, size_t file_index) {

@@ -36,6 +36,8 @@ class FileUpload {
   // Distributes the files round-robin. Throws UserError if one is unreadable or listed twice, and
   // UploadError if a worker fails.
   std::vector<SourceLocation> UploadFiles(const std::vector<std::string>& paths);
+  // Has the workers read `source` into this upload. See ReadExternalSource.
+  std::vector<SourceLocation> ReadSource(const std::string& table, const ExternalSource& source);
 
  private:
   void RenewUploads(const std::stop_token& stop_token);

@@ -61,7 +61,8 @@ std::vector<AddedSnapshot> SnapshotDelivery::RunAttempt() {
   FileUpload upload(transport_, workers, timeout_);
   for (SnapshotImport& entry : request.imports) {
     try {
-      entry.uploads = upload.UploadFiles(entry.files);
+      entry.uploads = entry.source.name.empty() ? upload.UploadFiles(entry.files)
+                                                : upload.ReadSource(entry.table, entry.source);
     } catch (const UploadError& error) {
       if (error.IsTimeout() && workers.size() == 1) throw StallError(error.what());
       failed_worker_names_.insert(workers.at(error.GetWorkerIndex()).name);

@@ -50,7 +50,8 @@ SourceFileService::SourceFileService(Transport& transport, WatchedCalls& watched
                                      const NodeConfig& config, const Federation& federation)
     : federation_(federation),
       upload_directory_(fs::canonical(config.state_directory) / "uploads"),
-      import_directory_(config.import_directory) {
+      import_directory_(config.import_directory),
+      connector_runs_(config.sources_file) {
   ResolveImportDirectory();
   GetSystemFileSystem().Remove(upload_directory_);
   GetSystemFileSystem().CreateDirectories(upload_directory_);
@@ -63,7 +64,15 @@ SourceFileService::SourceFileService(Transport& transport, WatchedCalls& watched
   });
   ServeMethod(transport, kRenewUpload, [this](const std::string& upload_id) { RenewUpload(upload_id); });
   ServeMethod(transport, kRemoveUpload, [this](const std::string& upload_id) {
+    connector_runs_.StopRuns(upload_id);
     GetSystemFileSystem().Remove(GetUploadDirectory(upload_id));
+  });
+  ServeMethod(transport, kPollConnector, [this](const ConnectorRequest& request) {
+    const auto table = federation_.tables.find(request.table);
+    if (table == federation_.tables.end())
+      throw EnvironmentError("the worker's policy has no table " + request.table);
+    RenewUpload(request.upload_id);
+    return connector_runs_.PollRun(request, table->second, GetUploadDirectory(request.upload_id));
   });
   ServeMethod(transport, kMatchFiles, [this](const std::string& pattern) { return MatchFiles(pattern); });
   ServeMethod(transport, kCheckFiles, [](const std::vector<std::string>& paths) {
@@ -97,7 +106,10 @@ void SourceFileService::RemoveExpiredUploads() {
   for (auto upload = missed_renewal_counts_.begin(); upload != missed_renewal_counts_.end();) {
     std::error_code error;
     const bool is_expired = ++upload->second > kMaxMissedRenewalCount;
-    if (is_expired) fs::remove_all(upload_directory_ / upload->first, error);
+    if (is_expired) {
+      connector_runs_.StopRuns(upload->first);
+      fs::remove_all(upload_directory_ / upload->first, error);
+    }
     if (error) spdlog::warn("event=upload_not_removed cause={:?}", error.message());
     upload = is_expired && !error ? missed_renewal_counts_.erase(upload) : std::next(upload);
   }

@@ -1,5 +1,5 @@
-// The files from which a worker builds snapshots: uploads, and those below its import directory.
-// A user can make it read no other file.
+// The files from which a worker builds snapshots: uploads, which a connector may write, and those below its
+// import directory. A user can make it read no other file.
 #pragma once
 
 #include <filesystem>
@@ -9,6 +9,7 @@
 
 #include "server/api/user_protocol.h"
 #include "server/api/worker_protocol.h"
+#include "server/sources/connector_runs.h"
 #include "server/worker/watched_calls.h"
 
 namespace tercet {
@@ -38,6 +39,7 @@ class SourceFileService {
   const Federation& federation_;
   std::filesystem::path upload_directory_;  // canonical
   std::filesystem::path import_directory_;  // as configured; may be empty
+  ConnectorRuns connector_runs_;
   std::mutex mutex_;
   std::map<std::string, size_t> missed_renewal_counts_;  // by upload ID
   std::jthread expiry_thread_;

@@ -1,0 +1,121 @@
+"""A snapshot of an Iceberg table, through PyIceberg, from an SQL catalog or a metadata file."""
+
+import json
+from pathlib import PurePosixPath
+from typing import Any
+
+import pyarrow.fs
+from pyiceberg.catalog.noop import NoopCatalog
+from pyiceberg.catalog.sql import SqlCatalog
+from pyiceberg.exceptions import NoSuchTableError
+from pyiceberg.expressions import AlwaysTrue
+from pyiceberg.io.pyarrow import ArrowScan, PyArrowFileIO, schema_to_pyarrow
+from pyiceberg.serializers import FromInputFile
+from pyiceberg.table import StaticTable, Table
+
+from connector_request import Request, Result, UserError
+from object_store import STORE_KEYS, ObjectStore
+from parquet_output import ShardWriter
+
+KEYS = STORE_KEYS | {"root", "catalog_name", "catalog_uri"}
+HAS_VERSIONS = True
+
+
+class DeclaredFileIO(PyArrowFileIO):  # type: ignore[misc]
+    """Ignores a table's properties, which could name another endpoint or select a default credential chain."""
+
+    store: ObjectStore | None = None  # a class attribute, since PyIceberg creates the instances
+
+    def __init__(self, properties: Any = None) -> None:
+        super().__init__({})
+        self.fs_by_scheme = self.open_file_system
+
+    def open_file_system(self, scheme: str, netloc: str | None = None) -> pyarrow.fs.FileSystem:
+        if self.store is None and scheme == "file":
+            return pyarrow.fs.LocalFileSystem()
+        if self.store is None or scheme not in ("s3", "s3a", "s3n"):
+            raise UserError(
+                f"the table has a file with the scheme {scheme}, which the source does not declare"
+            )
+        return pyarrow.fs.S3FileSystem(
+            endpoint_override=self.store.endpoint,
+            region=self.store.region,
+            access_key=self.store.access_key_id,
+            secret_key=self.store.secret_access_key,
+            session_token=self.store.session_token,
+        )
+
+
+class DeclaredCatalog(SqlCatalog):  # type: ignore[misc]
+    def _load_file_io(self, properties: Any = None, location: str | None = None) -> DeclaredFileIO:
+        return DeclaredFileIO()
+
+
+def load_metadata_file(url: str) -> Table:
+    """StaticTable.from_metadata would instantiate the FileIO class that the table's properties name."""
+    file_io = DeclaredFileIO()
+    metadata = FromInputFile.table_metadata(file_io.new_input(url))
+    return StaticTable(("static", url), metadata, url, file_io, NoopCatalog("static"))
+
+
+def load_table(request: Request) -> Table:
+    if ("root" in request.declaration) == ("catalog_uri" in request.declaration):
+        raise UserError("the source's declaration needs either root or catalog_uri")
+    DeclaredFileIO.store = ObjectStore(request) if STORE_KEYS & request.declaration.keys() else None
+    properties = {"py-io-impl": f"{__name__}.{DeclaredFileIO.__name__}"}
+    try:
+        if "root" not in request.declaration:
+            properties |= {"uri": request.get_option("catalog_uri"), "init_catalog_tables": "false"}
+            return DeclaredCatalog(request.get_option("catalog_name"), **properties).load_table(
+                request.location
+            )
+        if request.location.endswith(".metadata.json"):
+            return load_metadata_file(request.resolve_location())
+        raise UserError("without a catalog, --from must name a file TABLE/metadata/*.metadata.json")
+    except (NoSuchTableError, FileNotFoundError) as error:
+        raise UserError(f"there is no such Iceberg table: {error}") from error
+
+
+def find_snapshot_id(table: Table, version: str) -> int | None:
+    """None if the table has never been written."""
+    if not version:
+        snapshot = table.current_snapshot()
+        return int(snapshot.snapshot_id) if snapshot else None
+    snapshot = table.snapshot_by_name(version)
+    if snapshot is None and version.isdecimal():
+        snapshot = table.snapshot_by_id(int(version))
+    if snapshot is None:
+        raise UserError(f"the table has no snapshot, tag or branch {version}")
+    return int(snapshot.snapshot_id)
+
+
+def list_tasks(table: Table, snapshot_id: int | None) -> list[Any]:
+    return [] if snapshot_id is None else list(table.scan(snapshot_id=snapshot_id).plan_files())
+
+
+def plan_read(request: Request) -> Result:
+    table = load_table(request)
+    snapshot_id = find_snapshot_id(table, request.version)
+    # A named version has the schema of its time. Otherwise columns may have been renamed since the last write.
+    schema = table.scan(snapshot_id=snapshot_id if request.version else None).projection()
+    pin = json.dumps([str(table.metadata.table_uuid), snapshot_id, schema.schema_id])
+    return request.make_plan(pin, len(list_tasks(table, snapshot_id)))
+
+
+def read_shard(request: Request) -> Result:
+    table = load_table(request)
+    table_uuid, snapshot_id, schema_id = json.loads(request.pin)
+    has_expired = snapshot_id is not None and table.snapshot_by_id(snapshot_id) is None
+    if table_uuid != str(table.metadata.table_uuid) or has_expired:
+        raise UserError("the table has been replaced, or its snapshot has expired, since the command started")
+    table_schema = table.schemas()[schema_id]
+    projection = table_schema.select(*request.select_columns(field.name for field in table_schema.fields))
+    schema = schema_to_pyarrow(projection, include_field_ids=False)
+    scan = ArrowScan(table.metadata, table.io, projection, AlwaysTrue())
+    writer = ShardWriter(request)
+    tasks = list_tasks(table, snapshot_id)
+    for task in request.select_shard(tasks, lambda task: (task.file.file_size_in_bytes, task.file.file_path)):
+        writer.write_file(PurePosixPath(task.file.file_path).name, schema, scan.to_record_batches([task]))
+    if not writer.display_names:
+        writer.write_file("no data files", schema, [])
+    return writer.get_result()
