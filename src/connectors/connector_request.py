@@ -64,7 +64,7 @@ class Request:
             self.credentials[key] = value
 
     def replace_environment(self) -> None:
-        """Leave the libraries no credentials, profiles or proxies to discover. Call it before their import."""
+        """Leave the libraries no credentials, profiles or proxies to discover. Call it before imports."""
         missing_path = str(self.data_directory.parent / "missing")
         os.environ.clear()
         for name in ["HOME", "AWS_CONFIG_FILE", "AWS_SHARED_CREDENTIALS_FILE", "PGPASSFILE", "KRB5CCNAME"]:

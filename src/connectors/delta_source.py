@@ -38,12 +38,14 @@ def open_dataset(request: Request, version: int | None) -> tuple[pyarrow.dataset
     # In nanoseconds, Spark's INT96 timestamps would overflow after the year 2262.
     read_options = pyarrow.dataset.ParquetReadOptions(coerce_int96_timestamp_unit="us")
     try:
-        table = DeltaTable(url, version=version, storage_options=get_storage_options(request, url))
+        table = DeltaTable(url, storage_options=get_storage_options(request, url))
+        if version is not None and version != table.version():
+            if version > table.version():
+                raise UserError(f"the table has no version {version}; its latest is {table.version()}")
+            table.load_as_version(version)
         dataset = table.to_pyarrow_dataset(parquet_read_options=read_options)
     except (DeltaProtocolError, TableNotFoundError) as error:
         raise UserError(f"it is not a Delta table that delta-rs can read: {error}") from error
-    if version not in (None, table.version()):
-        raise UserError(f"the table has no version {version}")
     paths_hash = hashlib.sha256(json.dumps(sorted(dataset.files)).encode()).hexdigest()
     return dataset, json.dumps([table.version(), paths_hash])
 

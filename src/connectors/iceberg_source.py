@@ -22,7 +22,7 @@ HAS_VERSIONS = True
 
 
 class DeclaredFileIO(PyArrowFileIO):  # type: ignore[misc]
-    """Ignores a table's properties, which could name another endpoint or select a default credential chain."""
+    """Ignores a table's properties, which could select another endpoint or a default credential chain."""
 
     store: ObjectStore | None = None  # a class attribute, since PyIceberg creates the instances
 
@@ -96,7 +96,7 @@ def list_tasks(table: Table, snapshot_id: int | None) -> list[Any]:
 def plan_read(request: Request) -> Result:
     table = load_table(request)
     snapshot_id = find_snapshot_id(table, request.version)
-    # A named version has the schema of its time. Otherwise columns may have been renamed since the last write.
+    # A named version has the schema of its time. The current schema may be newer than the last write.
     schema = table.scan(snapshot_id=snapshot_id if request.version else None).projection()
     pin = json.dumps([str(table.metadata.table_uuid), snapshot_id, schema.schema_id])
     return request.make_plan(pin, len(list_tasks(table, snapshot_id)))

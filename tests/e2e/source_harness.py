@@ -21,7 +21,7 @@ ENVIRONMENTS = ROOT / "build" / "connectors"  # created by `make connectors`
 PROGRAMS = Path(sys.prefix) / "bin"
 ACCESS_KEY_ID = "key-id-5f1c"
 PASSWORD = "password-93ab"
-WORKERS = ["worker-0", "worker-1"]
+WORKERS = ["worker1", "worker2"]
 # Holds each shard, but not the plan, while the file `pause` exists.
 PAUSE_SCRIPT = """
 case $3 in */shard-*) touch "$0/started-${3##*/}"; while [ -e "$0/pause" ]; do sleep 0.02; done;; esac
@@ -107,6 +107,7 @@ def run_source_federation(executable: Path, directory: Path, columns: str = "") 
     schema_path = federation.directory / "schema.sql"
     schema_path.write_text(schema_path.read_text().replace(");", columns + ");"))
     tercet.run("dev", "up", f"--federation={federation.federation_file}", "--workers=2", "--threads=1")
+    tercet.environment["TERCET_CONFIG"] = str(directory / ".tercet" / "office" / "user.toml")
     try:
         for worker in WORKERS:
             path = directory / ".tercet" / "north" / f"{worker}.toml"

@@ -9,7 +9,8 @@ from source_harness import ENVIRONMENTS, PASSWORD, PROGRAMS, WORKERS, run_postgr
 
 DRIVER = ENVIRONMENTS / "adbc" / "lib" / "libadbc_driver_postgresql.so"
 SALES = """
-    SELECT id AS sale_id, 'Müller ' || id % 7 AS "Customer", 'EU' AS region, (id * 0.01)::numeric(9, 2) AS amount,
+    SELECT id AS sale_id, 'Müller ' || id % 7 AS "Customer", 'EU' AS region,
+        (id * 0.01)::numeric(9, 2) AS amount,
         DATE '9999-12-31' AS due_date, TIMESTAMPTZ '2026-01-01 01:00:00.000001+01' AS sold_at
     FROM generate_series(1, 5000) AS ids(id)
 """
@@ -68,12 +69,17 @@ def test_changes_during_the_read_are_invisible(bank, database):
 
 @pytest.mark.parametrize("failure", ["1 / (sale_id - 4900) = 0", "pg_terminate_backend(pg_backend_pid())"])
 def test_failure_after_some_rows_adds_nothing(bank, database, failure):
-    database.execute(
-        f"CREATE VIEW failing AS SELECT * FROM sales WHERE CASE WHEN sale_id < 4900 THEN true ELSE {failure} END"
-    )
+    condition = f"CASE WHEN sale_id < 4900 THEN true ELSE {failure} END"
+    database.execute(f"CREATE VIEW failing AS SELECT * FROM sales WHERE {condition}")
     snapshots = bank.tercet.run("snapshot", "list", "--as=north").stdout.count("\n")
     assert "cannot read failing of source bank" in bank.add_snapshot("failing", expected_exit_code=3)
     assert bank.tercet.run("snapshot", "list", "--as=north").stdout.count("\n") == snapshots
+
+
+def test_blocked_source_times_out(bank, database):
+    with database.transaction():
+        database.execute("LOCK TABLE sales")
+        assert "no snapshot was logged" in bank.add_snapshot("sales", "--timeout=2", expected_exit_code=3)
 
 
 def test_invalid_rows_and_locations_are_refused(bank, database):

@@ -17,7 +17,8 @@ def make_rows(first, end):
 """
 PRELUDES = {
     "storage": """
-import boto3, deltalake
+import boto3
+from deltalake import DeltaTable, write_deltalake
 keys = dict(aws_access_key_id=key_id, aws_secret_access_key=password, endpoint_url=endpoint)
 bucket = boto3.resource("s3", region_name="us-east-1", **keys).Bucket("lake")
 options = dict(storage_options=keys | dict(aws_region="us-east-1"))
@@ -120,18 +121,31 @@ def test_only_declared_credentials_are_used(bank, lake):
 def test_delta_table_is_read_at_one_version(bank, lake):
     lake.declare_source("delta")
     lake.run_script("""
-        deltalake.write_deltalake("s3://lake/risk/delta", make_rows(0, 30), partition_by="region", **options)
-        deltalake.DeltaTable("s3://lake/risk/delta", **options).delete("sale_id >= 9")
+        write_deltalake("s3://lake/risk/delta", make_rows(0, 30), partition_by="region", **options)
+        DeltaTable("s3://lake/risk/delta", **options).delete("sale_id >= 9")
         features = {"delta.enableDeletionVectors": "true"}
-        deltalake.write_deltalake("s3://lake/risk/vectors", make_rows(0, 3), configuration=features, **options)""")
+        write_deltalake("s3://lake/risk/vectors", make_rows(0, 3), configuration=features, **options)""")
     with bank.pause_after_plan("delta"):
         lake.run_script(
-            'deltalake.write_deltalake("s3://lake/risk/delta", make_rows(50, 53), mode="overwrite", **options)'
+            'write_deltalake("s3://lake/risk/delta", make_rows(50, 53), mode="overwrite", **options)'
         )
     assert bank.query_row(SELECT_LIST) == "9,36.00,6"
     assert "30 rows" in bank.add_snapshot("delta", "--source-version=0")
     assert "no version 9" in bank.add_snapshot("delta", "--source-version=9", expected_exit_code=1)
     assert "deletionVectors" in bank.add_snapshot("vectors", expected_exit_code=1)
+
+
+def test_local_delta_table_keeps_nulls_and_fails_without_a_data_file(bank, lake):
+    """Arrow derives values from a file's statistics, and here the minimum equals the maximum."""
+    lake.declare_source("delta", root=bank.directory)
+    lake.run_script("""
+        write_deltalake("local", make_rows(1, 3))
+        rows = make_rows(3, 6).drop_columns("region")
+        write_deltalake("local", rows, mode="append", schema_mode="merge")""")
+    bank.add_snapshot("local")
+    next((bank.directory / "local").glob("*.parquet")).unlink()
+    assert "not found" in bank.add_snapshot("local", expected_exit_code=3)
+    assert bank.query_row(SELECT_LIST) == "5,15.00,1"
 
 
 def test_iceberg_table_is_read_at_one_snapshot(bank, lake):

@@ -1,10 +1,10 @@
 #include "server/sources/connector_runs.h"
 
 #include <fmt/format.h>
+#include <toml++/toml.h>
 
 #include <set>
 #include <sstream>
-#include <toml++/toml.hpp>
 
 #include "common/child_process.h"
 #include "common/files.h"
