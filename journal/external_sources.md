@@ -27,3 +27,15 @@ The environments can merge once the packages share a Python version. We first ex
   The pin passes through the client, which thus cannot name a file outside the declared root. The cost is one listing per shard.
 - **An S3 listing is mirrored as empty files,** so that `ListSourceFiles` stays the only definition of markers, unfinished exports and table logs.
 - **PostgreSQL is divided by page ranges,** which need no key or index. A view has no pages, so it has one reader.
+
+## Measurements
+
+The whole command for 6 million rows of six columns, from PostgreSQL on loopback to two workers with one thread each. The runs alternated, on a shared machine. The last snapshot's count and sum equalled PostgreSQL's.
+
+| Readers | Seconds |
+| --- | --- |
+| 1 | 17.4, 17.8, 18.5 |
+| 2 | 10.2, 9.6, 8.7 |
+| 8 | 5.8, 5.7, 4.5 |
+
+Decimals, dates and timestamps are transferred as text, which is exact for every value; its cost was not measured separately. The other kinds were not timed.

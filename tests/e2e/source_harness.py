@@ -139,21 +139,34 @@ def run_server(command: list[Any], probe_command: list[Any], **options: Any) -> 
             process.send_signal(signal.SIGINT)
 
 
+def install_postgresql(prefix: Path) -> Path:
+    """Return a directory with the server's programs that the user `nobody` can run."""
+    if subprocess.run(["test", "-x", PROGRAMS / "postgres"], user="nobody").returncode == 0:
+        return PROGRAMS
+    conda = shutil.which("micromamba") or shutil.which("mamba") or "conda"
+    options = ["--yes", "--quiet", "--override-channels", "--channel=conda-forge", f"--prefix={prefix}"]
+    subprocess.run([conda, "create", *options, "postgresql=18"], check=True, umask=0o022)
+    return prefix / "bin"
+
+
 @contextmanager
 def run_postgresql() -> Iterator[tuple[psycopg.Connection, str]]:
     """Yield a connection and its URI. The server refuses to run as root."""
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/tmp")))
         options: dict[str, Any] = {"cwd": directory, "env": {}}
-        if os.geteuid() == 0:
-            shutil.chown(directory, "nobody")
-            options["user"] = "nobody"
+        programs = PROGRAMS
         (directory / "password").write_text(PASSWORD)
+        if os.geteuid() == 0:
+            for path in [directory, directory / "password"]:
+                shutil.chown(path, "nobody")
+            programs = install_postgresql(directory / "environment")
+            options["user"] = "nobody"
         arguments = ["--username=bank", "--pwfile=password", "--auth=scram-sha-256", "--no-sync", "-EUTF8"]
-        subprocess.run([PROGRAMS / "initdb", *arguments, "data"], check=True, **options)
+        subprocess.run([programs / "initdb", *arguments, "data"], check=True, **options)
         host, port = reserve_address(stack).split(":")
         address = ["-h", host, "-p", port]
-        command = [PROGRAMS / "postgres", "-D", "data", "-F", "-k", "", *address]
+        command = [programs / "postgres", "-D", "data", "-F", "-k", "", *address]
         stack.enter_context(run_server(command, [PROGRAMS / "pg_isready", *address], **options))
         uri = f"postgresql://bank:{PASSWORD}@{host}:{port}/postgres"
         yield stack.enter_context(psycopg.connect(uri, autocommit=True)), uri

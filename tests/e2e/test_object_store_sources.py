@@ -121,7 +121,8 @@ def test_only_declared_credentials_are_used(bank, lake):
 def test_delta_table_is_read_at_one_version(bank, lake):
     lake.declare_source("delta")
     lake.run_script("""
-        write_deltalake("s3://lake/risk/delta", make_rows(0, 30), partition_by="region", **options)
+        layout = dict(partition_by="region", configuration={"delta.dataSkippingNumIndexedCols": "1"})
+        write_deltalake("s3://lake/risk/delta", make_rows(0, 30), **layout, **options)
         DeltaTable("s3://lake/risk/delta", **options).delete("sale_id >= 9")
         features = {"delta.enableDeletionVectors": "true"}
         write_deltalake("s3://lake/risk/vectors", make_rows(0, 3), configuration=features, **options)""")
