@@ -22,6 +22,7 @@
 #include "server/coordinator/batches/query_inputs.h"
 #include "server/plans/explanation.h"
 #include "server/plans/query_screen.h"
+#include "server/postgres/answer_tables/answer_database.h"
 #include "server/postgres/parameter_casts.h"
 #include "server/postgres/parameter_types.h"
 #include "server/postgres/system_catalog.h"
@@ -118,7 +119,9 @@ int main(int argument_count, char** arguments) {
     return tercet::ServeIsolatedCall(
         {tercet::kReadSource, tercet::kScreenQuery, tercet::kListQueryTables, tercet::kCompareBoundPlans,
          tercet::kExplainQuery, tercet::postgres::kRunLocalQuery, tercet::postgres::kDescribeFederationQuery,
-         tercet::postgres::kInferParameterTypes, tercet::postgres::kAddWideningCasts});
+         tercet::postgres::kInferParameterTypes, tercet::postgres::kAddWideningCasts,
+         tercet::postgres::kListAnswerTableNames, tercet::postgres::kPlanAnswerQuery,
+         tercet::postgres::kRunAnswerQuery});
   }
   tercet::EnableIsolatedCalls();
   return tercet::RunCommandLine(argument_count, arguments);

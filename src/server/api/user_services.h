@@ -10,6 +10,7 @@
 #include "server/answers/packed_rows.h"
 #include "server/api/api.h"
 #include "server/api/bound_statement.h"
+#include "server/api/released_report.h"
 
 namespace tercet {
 
@@ -33,6 +34,8 @@ struct UserServices {
   std::function<std::vector<std::string>()> list_approved_templates;
   // See CheckPendingAcceptance.
   std::function<void(const std::vector<QueryText>&)> check_pending_acceptance;
+  // See ReportIndex.
+  std::function<std::vector<ReleasedReport>()> list_reports;
 };
 
 }  // namespace tercet

@@ -23,6 +23,7 @@
 #include "server/coordinator/diagnostics.h"
 #include "server/coordinator/late_owners/late_owner_service.h"
 #include "server/coordinator/outputs/release_history.h"
+#include "server/coordinator/outputs/report_index.h"
 #include "server/coordinator/policy/pending_policy.h"
 #include "server/coordinator/policy/policy_adoption.h"
 #include "server/coordinator/policy/policy_service.h"
@@ -364,7 +365,8 @@ class Coordinator : public Node {
             .check_pending_acceptance =
                 [this](const std::vector<QueryText>& queries) {
                   CheckPendingAcceptance(context_, queries, context_.organization);
-                }};
+                },
+            .list_reports = require_readiness([this] { return report_index_.ListReports(); })};
   }
 
   BatchStatus SubmitBatch(const BatchRequest& request) {
@@ -522,6 +524,7 @@ class Coordinator : public Node {
   OutputShares output_shares_;
   FeedbackShares feedback_shares_{context_, ledger_marks_};
   Answers answers_;
+  ReportIndex report_index_{context_, answers_};
   EgressAttribution egress_attribution_;
   LedgerRegistry ledger_registry_;
   PolicyService policy_service_;

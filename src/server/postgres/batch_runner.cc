@@ -4,13 +4,13 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <thread>
 
 #include "common/crypto.h"
 #include "server/api/api_json.h"
 #include "server/api/request_validation.h"
 #include "server/plans/explanation.h"
 #include "server/postgres/error.h"
+#include "server/postgres/retry_call.h"
 #include "server/sql/query_identity.h"
 #include "server/sql/sql_tokens.h"
 #include "server/sql/template_parser.h"
@@ -18,18 +18,7 @@
 namespace tercet::postgres {
 namespace {
 
-using Clock = std::chrono::steady_clock;
-
-constexpr std::chrono::seconds kRetryTimeout{60};
-constexpr std::chrono::milliseconds kRetryInterval{50};
 constexpr size_t kRandomIdBytes = 8;
-const std::string kQueryName = "query";
-
-// The client has asked to cancel while a call was being retried.
-class InterruptedRetryError : public EnvironmentError {
- public:
-  using EnvironmentError::EnvironmentError;
-};
 
 PostgresError MakeEarlyCancellationError() {
   return {sqlstate::kQueryCanceled, "the query was cancelled before its acceptance"};
@@ -59,18 +48,8 @@ std::string_view GetErrorCode(const QueryStatus& query) {
 
 template <typename Function>
 auto BatchRunner::RetryCall(const Function& function) {
-  const Clock::time_point deadline = Clock::now() + kRetryTimeout;
-  for (std::string reported_cause;; std::this_thread::sleep_for(kRetryInterval)) {
-    try {
-      return function();
-    } catch (const EnvironmentError& error) {
-      const std::string message = fmt::format(
-          "{}; the request may still take effect, so repeat it with the same batch ID", error.what());
-      if (client_.TakeCancelRequest()) throw InterruptedRetryError(message);
-      if (Clock::now() >= deadline) throw EnvironmentError(message);
-      if (std::exchange(reported_cause, error.what()) != error.what()) client_.SendNotice(reported_cause);
-    }
-  }
+  return postgres::RetryCall(
+      client_, "; the request may still take effect, so repeat it with the same batch ID", function);
 }
 
 BatchStatus BatchRunner::SubmitBatch(const BatchRequest& request, const BoundStatement& statement) {
@@ -95,7 +74,7 @@ BatchStatus BatchRunner::SubmitBatch(const BatchRequest& request, const BoundSta
 
 BatchRequest BatchRunner::MakeRequest(const std::string& sql) {
   return {.batch_id = settings_.GetValue(kBatchIdSetting),
-          .queries = {{kQueryName, sql}},
+          .queries = {{kUnnamedQuery, sql}},
           .recipient = services_.organization,
           .versions = ResolvePinnedVersions(),
           .business_date = settings_.GetValue(kBusinessDateSetting)};
@@ -138,7 +117,7 @@ std::vector<std::string> BatchRunner::ListApprovedTemplates() {
 std::string BatchRunner::GetSubmittedSql(const BoundStatement& statement) {
   try {
     const BatchRequest request = services_.match_approved_query(
-        {.batch_id = settings_.GetValue(kBatchIdSetting), .queries = {{kQueryName, statement.sql}}},
+        {.batch_id = settings_.GetValue(kBatchIdSetting), .queries = {{kUnnamedQuery, statement.sql}}},
         statement);
     if (!request.arguments.empty()) return BindExampleArguments(request.queries, request.arguments).at(0).sql;
     // An error's position must refer to the client's own layout.
@@ -176,7 +155,7 @@ PackedRows BatchRunner::FetchAnswer(const std::string& batch_id, const std::stri
 
 void BatchRunner::WaitForPendingPolicy(const std::string& sql) {
   try {
-    RetryCall([&] { services_.check_pending_acceptance({{kQueryName, sql}}); });
+    RetryCall([&] { services_.check_pending_acceptance({{kUnnamedQuery, sql}}); });
   } catch (const InterruptedRetryError&) {
     throw MakeEarlyCancellationError();
   }

@@ -34,6 +34,8 @@ class BatchRunner {
   std::string ExplainQuery(const std::string& sql, bool is_json);
   // One row for each query of the batch, or of all batches.
   RowSet ListQueries(const std::optional<std::string>& batch_id);
+  // PostgreSQL's text has no NUL, so a client may end a value there. Throws for psql, and notifies others.
+  void CheckNulCharacters(const PackedRows& rows, const std::string& batch_id);
 
  private:
   // If the client cancels meanwhile, waits for the log, and cancels the batch if it has been accepted.
@@ -45,8 +47,6 @@ class BatchRunner {
   // Returns once query `query_index` has an outcome.
   BatchStatus WaitForOutcome(BatchStatus status, size_t query_index, bool cancels_batch);
   PackedRows FetchOutcome(const BatchStatus& status, size_t query_index);
-  // PostgreSQL's text has no NUL, so a client may end a value there. Throws for psql, and notifies others.
-  void CheckNulCharacters(const PackedRows& rows, const std::string& batch_id);
   SnapshotVersions ResolvePinnedVersions();
   bool IsRecipient() const;
 

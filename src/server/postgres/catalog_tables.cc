@@ -2,18 +2,20 @@
 
 #include <fmt/ranges.h>
 
+#include "server/postgres/answer_tables/answer_table.h"
 #include "server/postgres/settings.h"
 #include "server/postgres/types.h"
 
 namespace tercet::postgres {
 namespace {
 
-constexpr int kFirstTableOid = 16'384;
+constexpr uint32_t kFirstTableOid = 16'384;
+constexpr uint32_t kFirstAnswerTableOid = 1'000'000;
 
 // The source of the views below.
 constexpr std::string_view kBaseTables = R"sql(
 CREATE TABLE pg_tercet_type (oid INTEGER, typname TEXT, display_name TEXT, typlen SMALLINT);
-CREATE TABLE pg_tercet_table (oid INTEGER, relname TEXT, description TEXT);
+CREATE TABLE pg_tercet_table (oid INTEGER, relname TEXT, description TEXT, nspname TEXT, is_visible BOOLEAN);
 CREATE TABLE pg_tercet_column (attrelid INTEGER, attnum SMALLINT, attname TEXT, atttypid INTEGER,
   atttypmod INTEGER, attnotnull BOOLEAN);
 )sql";
@@ -26,12 +28,15 @@ CREATE TYPE regnamespace AS TEXT;
 CREATE TYPE regproc AS TEXT;
 CREATE TYPE regtype AS TEXT;
 CREATE TYPE name AS TEXT;
-CREATE TABLE pg_namespace AS FROM (VALUES (11, 'pg_catalog', 10), (2200, 'public', 10)) t(oid, nspname, nspowner);
+CREATE TABLE pg_namespace AS
+  FROM (VALUES (11, 'pg_catalog', 10), (2200, 'public', 10), (2201, 'answers', 10)) t(oid, nspname, nspowner)
+  WHERE nspname <> 'answers' OR nspname IN (SELECT nspname FROM pg_tercet_table);
 CREATE TABLE pg_type AS SELECT oid, typname, typlen, 11 AS typnamespace, 'b' AS typtype, ',' AS typdelim,
   0 AS typarray, 0 AS typelem, 0 AS typbasetype, 0 AS typrelid, 0 AS typcollation, -1 AS typtypmod,
   false AS typnotnull, NULL::TEXT AS typdefault, typname || 'in' AS typinput
   FROM (FROM pg_tercet_type UNION ALL SELECT 19, 'name', 'name', 64);
-CREATE TABLE pg_class AS SELECT oid, relname, 2200 AS relnamespace, 'r' AS relkind, 10 AS relowner, 0 AS relam,
+CREATE TABLE pg_class AS SELECT oid, relname, if(nspname = 'public', 2200, 2201) AS relnamespace,
+  'r' AS relkind, 10 AS relowner, 0 AS relam,
   'p' AS relpersistence, 'd' AS relreplident, 0 AS relchecks, 0 AS reltablespace, 0 AS reloftype,
   0 AS reltoastrelid, false AS relhasindex, false AS relhasrules, false AS relhastriggers,
   false AS relrowsecurity, false AS relforcerowsecurity, false AS relispartition, NULL::TEXT AS relpartbound,
@@ -48,17 +53,20 @@ CREATE TABLE pg_roles AS SELECT 10 AS oid, 'tercet' AS rolname, false AS rolsupe
   false AS rolcreaterole, false AS rolcreatedb, false AS rolcanlogin, -1 AS rolconnlimit,
   NULL::TIMESTAMP AS rolvaliduntil, false AS rolreplication, false AS rolbypassrls;
 CREATE TABLE pg_tercet_settings AS SELECT 'max_index_keys' AS name, '32' AS setting;
-CREATE VIEW pg_tables AS SELECT 'public' AS schemaname, relname AS tablename, 'tercet' AS tableowner FROM pg_class;
+CREATE VIEW pg_tables AS SELECT nspname AS schemaname, relname AS tablename, 'tercet' AS tableowner
+  FROM pg_tercet_table;
 
 CREATE SCHEMA pg_information_schema;
-CREATE VIEW pg_information_schema.tables AS SELECT 'tercet' AS table_catalog, 'public' AS table_schema,
-  relname AS table_name, 'BASE TABLE' AS table_type FROM main.pg_class;
-CREATE VIEW pg_information_schema.columns AS SELECT 'tercet' AS table_catalog, 'public' AS table_schema,
+CREATE VIEW pg_information_schema.schemata AS SELECT 'tercet' AS catalog_name, nspname AS schema_name,
+  'tercet' AS schema_owner FROM main.pg_namespace;
+CREATE VIEW pg_information_schema.tables AS SELECT 'tercet' AS table_catalog, nspname AS table_schema,
+  relname AS table_name, 'BASE TABLE' AS table_type FROM main.pg_tercet_table;
+CREATE VIEW pg_information_schema.columns AS SELECT 'tercet' AS table_catalog, nspname AS table_schema,
   relname AS table_name, attname AS column_name, attnum::INTEGER AS ordinal_position,
   NULL::TEXT AS column_default, if(attnotnull, 'NO', 'YES') AS is_nullable, display_name AS data_type,
   if(atttypmod < 0, NULL, (atttypmod - 4) >> 16) AS numeric_precision,
   if(atttypmod < 0, NULL, (atttypmod - 4) & 65535) AS numeric_scale
-  FROM main.pg_attribute JOIN main.pg_class c ON c.oid = attrelid JOIN main.pg_tercet_type t ON t.oid = atttypid;
+  FROM main.pg_attribute JOIN main.pg_tercet_table c ON c.oid = attrelid JOIN main.pg_tercet_type t ON t.oid = atttypid;
 )sql";
 
 // Objects of which a federation has none.
@@ -123,6 +131,8 @@ CREATE MACRO pg_get_indexdef(index_oid, column_number, is_pretty) AS NULL::TEXT;
 CREATE MACRO pg_get_serial_sequence(table_name, column_name) AS NULL::TEXT;
 CREATE MACRO pg_get_statisticsobjdef_columns(object_oid) AS NULL::TEXT;
 CREATE MACRO pg_relation_is_publishable(table_oid) AS false;
+CREATE MACRO pg_table_is_visible(table_oid) AS
+  table_oid IN (SELECT pg_tercet_table.oid FROM pg_tercet_table WHERE is_visible);
 CREATE MACRO pg_table_size(table_oid) AS NULL::BIGINT;
 CREATE MACRO pg_size_pretty(byte_count) AS NULL::TEXT;
 CREATE MACRO quote_ident(identifier) AS
@@ -134,7 +144,7 @@ std::string DescribeOwners(const TableDefinition& table) {
                          : fmt::format("private, from {}", fmt::join(table.owners, ", "));
 }
 
-void InsertBaseRows(DuckDbConnection& connection, const Federation& federation) {
+void InsertBaseRows(DuckDbConnection& connection, const std::vector<CatalogTable>& catalog_tables) {
   std::vector<SqlRow> types;
   std::vector<SqlRow> tables;
   std::vector<SqlRow> columns;
@@ -142,17 +152,20 @@ void InsertBaseRows(DuckDbConnection& connection, const Federation& federation) 
   for (const PostgresType& type : ListResultTypes())
     types.push_back(
         {get_oid(type), std::string(type.name), std::string(type.display_name), BigInt(type.byte_count)});
-  for (const auto& [name, table] : federation.tables) {
-    const BigInt oid = kFirstTableOid + tables.size();
-    tables.push_back({oid, name, DescribeOwners(table)});
+  for (const CatalogTable& table : catalog_tables) {
+    const BigInt oid = table.oid;
+    tables.push_back({oid, table.name, table.description,
+                      std::string(table.is_answer_table ? kAnswerSchema : kSchemaName),
+                      BigInt(table.is_visible ? 1 : 0)});
     for (size_t index = 0; index < table.columns.size(); ++index) {
-      const ColumnDefinition& column = table.columns[index];
+      const CatalogColumn& column = table.columns[index];
       columns.push_back({oid, BigInt(index + 1), column.name, get_oid(GetResultType(column.type)),
                          BigInt(GetTypeModifier(column.type)), BigInt(column.is_nullable ? 0 : 1)});
     }
   }
   connection.InsertRows("pg_tercet_type", {kBigintType, kVarcharType, kVarcharType, kBigintType}, types);
-  connection.InsertRows("pg_tercet_table", {kBigintType, kVarcharType, kVarcharType}, tables);
+  connection.InsertRows("pg_tercet_table",
+                        {kBigintType, kVarcharType, kVarcharType, kVarcharType, kBigintType}, tables);
   connection.InsertRows("pg_tercet_column",
                         {kBigintType, kBigintType, kVarcharType, kBigintType, kBigintType, kBigintType},
                         columns);
@@ -160,9 +173,35 @@ void InsertBaseRows(DuckDbConnection& connection, const Federation& federation) 
 
 }  // namespace
 
-void CreateCatalogTables(DuckDbConnection& connection, const Federation& federation) {
+std::vector<CatalogTable> ListCatalogTables(const Federation& federation,
+                                            const std::vector<ReleasedReport>& reports,
+                                            bool are_answers_visible) {
+  std::vector<CatalogTable> tables;
+  for (const auto& [name, table] : federation.tables) {
+    tables.push_back({kFirstTableOid + static_cast<uint32_t>(tables.size()), name, DescribeOwners(table)});
+    for (const ColumnDefinition& column : table.columns)
+      tables.back().columns.push_back({column.name, column.type, column.is_nullable});
+  }
+  for (const ReleasedReport& report : reports) {
+    tables.push_back(
+        {.oid = kFirstAnswerTableOid + report.number,
+         .name = report.name,
+         .description = fmt::format("answers from {} to {}", report.answers.front().business_date,
+                                    report.answers.back().business_date),
+         .is_answer_table = true,
+         .is_visible = are_answers_visible});
+    const RowSet columns = MakeTableColumns(report);
+    for (size_t index = 0; index < columns.column_names.size(); ++index) {
+      const std::string& name = columns.column_names[index];
+      tables.back().columns.push_back({name, columns.column_types[index], name != kBusinessDateColumn});
+    }
+  }
+  return tables;
+}
+
+void CreateCatalogTables(DuckDbConnection& connection, const std::vector<CatalogTable>& tables) {
   connection.Execute(std::string(kBaseTables));
-  InsertBaseRows(connection, federation);
+  InsertBaseRows(connection, tables);
   for (const std::string_view statements : {kViews, kEmptyTables, kFunctions})
     connection.Execute(std::string(statements));
   connection.Execute(

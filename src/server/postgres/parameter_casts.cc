@@ -3,14 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
 #include <span>
 
-#include "common/ascii.h"
 #include "plan/public_database.h"
-#include "server/plans/query_screen.h"
 #include "server/postgres/parameters.h"
-#include "server/sql/sql_tokens.h"
 #include "server/sql/template_meaning.h"
 
 namespace tercet::postgres {
@@ -19,8 +15,6 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kMaxBindingCount = 512;
-// A local statement has only 5 s in all.
-constexpr IsolationLimits kLocalLimits{.cpu_time = std::chrono::seconds(1), .resident_mib = 512};
 
 // The types that can stand for the declared one of `literal`, the widest first.
 std::vector<std::string> ListCastTypes(TypeOid declared_type, const std::string& literal) {
@@ -83,7 +77,7 @@ class CastSearch {
 };
 
 json AddRequestedCasts(const json& request) {
-  PublicDatabase database(Catalog{ParsePolicyDocument(request.at("policy").get<PolicyDocument>())});
+  PublicDatabase database(DecodeBindingCatalog(request.at("tables")));
   const auto literals = request.at("literals").get<std::vector<std::string>>();
   const auto cast_types = request.at("cast_types").get<std::vector<std::vector<std::string>>>();
   CastSearch search(database, request.at("sql"), literals);
@@ -102,30 +96,17 @@ json AddRequestedCasts(const json& request) {
 
 const IsolatedFunction kAddWideningCasts{"add_widening_casts", AddRequestedCasts};
 
-bool NamesFederationTable(const Federation& federation, const std::string& sql) {
-  std::set<std::string> words;
-  for (const SqlToken& token : TokenizeSql(sql)) words.insert(ConvertToLowerCase(token.GetValue()));
-  return std::ranges::any_of(
-      federation.tables, [&](const auto& table) { return words.contains(ConvertToLowerCase(table.first)); });
-}
-
-IsolationLimits SelectBindingLimits(const Federation& federation, const std::string& sql) {
-  return NamesFederationTable(federation, sql) ? kCompilationLimits : kLocalLimits;
-}
-
-std::vector<std::string> AddWideningCasts(const Federation& federation, const std::string& sql,
+std::vector<std::string> AddWideningCasts(const BindingInput& input,
                                           const std::vector<TypeOid>& declared_types,
                                           const std::vector<std::string>& literals) {
   std::vector<std::vector<std::string>> cast_types;
   std::ranges::transform(declared_types, literals, std::back_inserter(cast_types), ListCastTypes);
   if (std::ranges::all_of(cast_types, std::ranges::empty)) return literals;
   try {
-    return CallIsolated(kAddWideningCasts,
-                        {{"policy", MakePolicyDocument(federation)},
-                         {"sql", sql},
-                         {"cast_types", cast_types},
-                         {"literals", literals}},
-                        SelectBindingLimits(federation, sql));
+    return CallIsolated(
+        kAddWideningCasts,
+        {{"tables", input.tables}, {"sql", input.sql}, {"cast_types", cast_types}, {"literals", literals}},
+        input.SelectLimits());
   } catch (const UserError&) {
     return literals;  // the compilation of the statement reports it
   }

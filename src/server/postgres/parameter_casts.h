@@ -4,22 +4,17 @@
 #include <string>
 #include <vector>
 
-#include "catalog/federation.h"
 #include "server/isolation/isolated_call.h"
+#include "server/postgres/binding_input.h"
 #include "server/postgres/types.h"
 
 namespace tercet::postgres {
 
 extern const IsolatedFunction kAddWideningCasts;
 
-// Whether a token of `sql` is the name of one of the federation's tables.
-bool NamesFederationTable(const Federation& federation, const std::string& sql);
-// For a child process that binds `sql` with several choices of literals.
-IsolationLimits SelectBindingLimits(const Federation& federation, const std::string& sql);
-
-// `literals`, the values of the parameters of `sql`, each with a cast if that widens an operation and changes
-// nothing else. Binds `sql` in a child process. Throws EnvironmentError.
-std::vector<std::string> AddWideningCasts(const Federation& federation, const std::string& sql,
+// `literals`, the values of the parameters of `input`, each with a cast if that widens an operation and
+// changes nothing else. Binds `input` in a child process. Throws EnvironmentError.
+std::vector<std::string> AddWideningCasts(const BindingInput& input,
                                           const std::vector<TypeOid>& declared_types,
                                           const std::vector<std::string>& literals);
 

@@ -4,11 +4,8 @@
 
 #include <algorithm>
 
-#include "server/api/api_json.h"
-#include "server/plans/query_screen.h"
 #include "server/postgres/error.h"
 #include "server/postgres/parameter_binder.h"
-#include "server/postgres/parameter_casts.h"
 #include "server/postgres/parameters.h"
 #include "server/sql/sql_tokens.h"
 #include "server/sql/template_parser.h"
@@ -58,7 +55,7 @@ std::vector<size_t> ListDefaultScaleCasts(const std::string& sql) {
   return indexes;
 }
 
-std::vector<ParameterType> InferInChildProcess(const Federation& federation, const std::string& sql,
+std::vector<ParameterType> InferInChildProcess(const BindingInput& input,
                                                const std::vector<TypeOid>& declared_types,
                                                const std::vector<std::string>& templates) {
   std::vector<std::string> literals;
@@ -67,11 +64,12 @@ std::vector<ParameterType> InferInChildProcess(const Federation& federation, con
     literals.push_back(IsStringType(type) ? fmt::format("${}", literals.size() + 1)
                                           : FormatPlaceholder(type));
   try {
-    return CallIsolatedCached(kInferParameterTypes,
-                              {{"policy", MakePolicyDocument(federation)},
-                               {"sql", BindParameters(sql, literals)},
-                               {"template_types", ListTemplateTypes(sql, declared_types.size(), templates)}},
-                              SelectBindingLimits(federation, sql));
+    return CallIsolatedCached(
+        kInferParameterTypes,
+        {{"tables", input.tables},
+         {"sql", BindParameters(input.sql, literals)},
+         {"template_types", ListTemplateTypes(input.sql, declared_types.size(), templates)}},
+        input.SelectLimits());
   } catch (const IsolatedCallError& error) {
     throw PostgresError(sqlstate::kLimitExceeded,
                         fmt::format("binding the parameters {}; cast them, as in $1::DATE", error.what()));
@@ -79,7 +77,7 @@ std::vector<ParameterType> InferInChildProcess(const Federation& federation, con
 }
 
 json InferRequestedTypes(const json& request) {
-  PublicDatabase database(Catalog{ParsePolicyDocument(request.at("policy").get<PolicyDocument>())});
+  PublicDatabase database(DecodeBindingCatalog(request.at("tables")));
   return BindParameterTypes(database, request.at("sql"), request.at("template_types"));
 }
 
@@ -87,21 +85,20 @@ json InferRequestedTypes(const json& request) {
 
 const IsolatedFunction kInferParameterTypes{"infer_parameter_types", InferRequestedTypes};
 
-std::vector<ParameterType> InferParameterTypes(const Federation& federation, const std::string& sql,
+std::vector<ParameterType> InferParameterTypes(const BindingInput& input,
                                                const std::vector<TypeOid>& declared_types,
                                                const std::vector<std::string>& templates) {
   std::vector<ParameterType> types = std::ranges::any_of(declared_types, IsStringType)
-                                         ? InferInChildProcess(federation, sql, declared_types, templates)
+                                         ? InferInChildProcess(input, declared_types, templates)
                                          : std::vector<ParameterType>(declared_types.size());
-  for (const size_t index : ListDefaultScaleCasts(sql)) types[index].has_default_scale = true;
-  const bool is_local = !NamesFederationTable(federation, sql);
+  for (const size_t index : ListDefaultScaleCasts(input.sql)) types[index].has_default_scale = true;
   for (size_t index = 0; index < types.size(); ++index) {
     const TypeOid declared_type = declared_types[index];
     if (!IsStringType(declared_type)) {
       types[index] = {declared_type, /*is_certain=*/true, types[index].has_default_scale};
     } else if (types[index].oid == kText) {
-      types[index].is_certain |= is_local || declared_type != kUnspecified;
-    } else if (types[index].oid == kUnspecified && (is_local || declared_type != kUnspecified)) {
+      types[index].is_certain |= input.is_local || declared_type != kUnspecified;
+    } else if (types[index].oid == kUnspecified && (input.is_local || declared_type != kUnspecified)) {
       types[index].oid = kUnknown;  // the binder does not know the listener's catalog tables
     }
   }

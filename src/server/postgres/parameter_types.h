@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "catalog/federation.h"
 #include "server/isolation/isolated_call.h"
+#include "server/postgres/binding_input.h"
 #include "server/postgres/types.h"
 
 namespace tercet::postgres {
@@ -23,9 +23,9 @@ struct ParameterType {
 extern const IsolatedFunction kInferParameterTypes;
 
 // Parallel to `declared_types`. A parameter that is declared as a string gets the type to which its context
-// converts it. `templates` are the approved ones. Binds `sql` in a child process. Throws UserError or
+// converts it. `templates` are the approved ones. Binds `input` in a child process. Throws UserError or
 // EnvironmentError.
-std::vector<ParameterType> InferParameterTypes(const Federation& federation, const std::string& sql,
+std::vector<ParameterType> InferParameterTypes(const BindingInput& input,
                                                const std::vector<TypeOid>& declared_types,
                                                const std::vector<std::string>& templates);
 

@@ -22,7 +22,10 @@ std::optional<RowSet> StatementExecutor::DescribeStatement(const BoundStatement&
   if (const auto* show = std::get_if<ShowStatement>(&statement)) return Execute(*show).rows->UnpackRows();
   if (std::holds_alternative<ExplainStatement>(statement)) return MakeEmptyPlan();
   if (std::holds_alternative<StatusStatement>(statement)) return MakeEmptyQueryList();
-  // Both results are immutable, and reading them has no effect.
+  if (std::holds_alternative<QueryStatement>(statement)) {
+    if (std::optional<RowSet> columns = answer_reader_.DescribeQuery(sql)) return columns;
+  }
+  // Reading either result has no effect.
   const auto* answer = std::get_if<AnswerStatement>(&statement);
   if (answer != nullptr && !answer->batch_id) return std::nullopt;  // a parameter without a value yet
   described_rows_ = answer != nullptr ? Execute(*answer).rows : AnswerLocally(bound);
@@ -57,14 +60,23 @@ std::vector<ParameterType> StatementExecutor::InferParameterTypes(
                          std::ranges::any_of(declared_types, IsStringType) &&
                          NamesFederationTable(federation_, sql);
   return postgres::InferParameterTypes(
-      federation_, explain != nullptr ? explain->sql : sql, declared_types,
+      PrepareBinding(explain != nullptr ? explain->sql : sql), declared_types,
       may_match ? batch_runner_.ListApprovedTemplates() : std::vector<std::string>());
 }
 
 std::vector<std::string> StatementExecutor::AddWideningCasts(const std::string& sql,
                                                              const std::vector<TypeOid>& declared_types,
                                                              const std::vector<std::string>& literals) {
-  return postgres::AddWideningCasts(federation_, sql, declared_types, literals);
+  if (literals.empty()) return {};
+  return postgres::AddWideningCasts(PrepareBinding(sql), declared_types, literals);
+}
+
+BindingInput StatementExecutor::PrepareBinding(const std::string& sql) {
+  if (std::holds_alternative<QueryStatement>(ParseStatement(sql))) {
+    if (const std::vector<ReleasedReport> reports = answer_reader_.ResolveReports(sql); !reports.empty())
+      return MakeBindingInput(reports, sql);
+  }
+  return MakeBindingInput(federation_, sql);
 }
 
 StatementResult StatementExecutor::ExecuteStatement(const BoundStatement& bound) {
@@ -117,8 +129,12 @@ StatementResult StatementExecutor::Execute(const StatusStatement& statement) {
 }
 
 std::optional<PackedRows> StatementExecutor::AnswerLocally(const BoundStatement& bound) {
+  // psql prints each table's schema. Other clients would omit the schema of a visible table in their queries.
+  const std::vector<CatalogTable> tables =
+      ListCatalogTables(federation_, answer_reader_.ListCatalogReports(bound.sql),
+                        /*are_answers_visible=*/settings_.GetValue("application_name") == "psql");
   try {
-    return RunLocalQuery(federation_, bound.sql, user_name_);
+    return RunLocalQuery(tables, bound.sql, user_name_);
   } catch (const PostgresError& error) {
     if (batch_runner_.FindRepeatedAnswer(bound)) return std::nullopt;
     // A query on a new table counts as a local one, in which most functions are unsupported.
@@ -129,6 +145,10 @@ std::optional<PackedRows> StatementExecutor::AnswerLocally(const BoundStatement&
 }
 
 StatementResult StatementExecutor::ExecuteQuery(const BoundStatement& bound) {
+  if (std::optional<PackedRows> rows = answer_reader_.RunQuery(bound.sql)) {
+    batch_runner_.CheckNulCharacters(*rows, "ID");
+    return {std::move(rows)};
+  }
   if (std::optional<PackedRows> rows = AnswerLocally(bound)) return {std::move(rows)};
   return {batch_runner_.RunQuery(bound)};
 }

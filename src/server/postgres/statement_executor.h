@@ -1,9 +1,11 @@
-// Routes each statement of a session to its settings, the system catalog or the federation.
+// Routes each statement of a session to its settings, the system catalog, the answer tables or the
+// federation.
 #pragma once
 
 #include <optional>
 #include <string>
 
+#include "server/postgres/answer_tables/answer_reader.h"
 #include "server/postgres/batch_runner.h"
 #include "server/postgres/executor.h"
 #include "server/postgres/statement.h"
@@ -19,7 +21,8 @@ class StatementExecutor : public Executor {
         user_name_(std::move(user_name)),
         settings_(settings),
         client_(client),
-        batch_runner_(services, settings, client) {}
+        batch_runner_(services, settings, client),
+        answer_reader_(services, client) {}
 
   std::optional<RowSet> DescribeStatement(const BoundStatement& bound) override;
   std::vector<SqlType> FindColumnTypes(const std::string& sql) override;
@@ -40,12 +43,14 @@ class StatementExecutor : public Executor {
   // std::nullopt if `bound` reads the federation's tables, or did when its batch was accepted.
   std::optional<PackedRows> AnswerLocally(const BoundStatement& bound);
   StatementResult ExecuteQuery(const BoundStatement& bound);
+  BindingInput PrepareBinding(const std::string& sql);
 
   const Federation& federation_;
   const std::string user_name_;
   Settings& settings_;
   ClientChannel& client_;
   BatchRunner batch_runner_;
+  AnswerReader answer_reader_;
   // Clients describe a statement just before they execute it. These hold the rows that describing it gave.
   std::string described_sql_;
   std::optional<PackedRows> described_rows_;

@@ -6,6 +6,7 @@
 #include <set>
 #include <thread>
 
+#include "common/ascii.h"
 #include "common/duckdb.h"
 #include "common/threads.h"
 #include "compiler/import/importer.h"
@@ -18,6 +19,10 @@
 #include "server/sql/sql_tokens.h"
 
 namespace tercet::postgres {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CatalogColumn, name, type, is_nullable)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CatalogTable, oid, name, description, columns, is_answer_table, is_visible)
+
 namespace {
 
 using importer::Json;
@@ -187,10 +192,9 @@ References CollectReferences(const Json& syntax_tree) {
   return references;
 }
 
-bool ReadsFederationTable(const References& references, const Federation& federation) {
-  return std::ranges::any_of(references.tables, [&](const std::string& name) {
-    return std::ranges::any_of(
-        federation.tables, [&](const auto& table) { return SqlToken{.text = table.first}.Matches(name); });
+bool ReadsFederationTable(const References& references, const std::vector<CatalogTable>& tables) {
+  return std::ranges::any_of(tables, [&](const CatalogTable& table) {
+    return !table.is_answer_table && references.tables.contains(ConvertToLowerCase(table.name));
   });
 }
 
@@ -226,10 +230,11 @@ PostgresError MakeTimeoutError() {
           fmt::format("a catalog query runs for at most {} s", kLocalQueryTimeout.count())};
 }
 
-RowSet QueryCatalog(const Federation& federation, const std::string& sql, const References& references) {
+RowSet QueryCatalog(const std::vector<CatalogTable>& tables, const std::string& sql,
+                    const References& references) {
   try {
     DuckDbConnection connection(DuckDbDatabase({.memory_limit_bytes = kMemoryLimitBytes}));
-    CreateCatalogTables(connection, federation);
+    CreateCatalogTables(connection, tables);
     connection.Execute("SET lock_configuration = true");
     // False for DuckDB's own views, which show its configuration.
     std::map<std::string, bool> is_readable_by_table;
@@ -244,26 +249,25 @@ RowSet QueryCatalog(const Federation& federation, const std::string& sql, const 
   }
 }
 
-std::optional<RowSet> AnswerLocalQuery(const Federation& federation, const std::string& sql,
+std::optional<RowSet> AnswerLocalQuery(const std::vector<CatalogTable>& tables, const std::string& sql,
                                        const std::string& user_name) {
   PublicDatabase database(Catalog{});
   // A query on the federation's tables is not translated, and its columns may have the names of PostgreSQL's
   // keywords.
   if (ReadsFederationTable(CollectReferences(Json::parse(importer::SerializeSyntaxTree(database, sql),
                                                          nullptr, /*allow_exceptions=*/false)),
-                           federation))
+                           tables))
     return std::nullopt;
   const std::string translated = TranslateCatalogSyntax(sql, user_name);
   const References references = CollectReferences(
       importer::ParseSerializerOutput(importer::SerializeSyntaxTree(database, translated), translated));
-  if (ReadsFederationTable(references, federation)) return std::nullopt;
-  return QueryCatalog(federation, translated, references);
+  if (ReadsFederationTable(references, tables)) return std::nullopt;
+  return QueryCatalog(tables, translated, references);
 }
 
 nlohmann::json RunRequestedQuery(const nlohmann::json& request) {
   try {
-    return {{"rows", AnswerLocalQuery(ParsePolicyDocument(request.at("policy").get<PolicyDocument>()),
-                                      request.at("sql"), request.at("user_name"))}};
+    return {{"rows", AnswerLocalQuery(request.at("tables"), request.at("sql"), request.at("user_name"))}};
   } catch (const PostgresError& error) {
     return {{"code", error.GetCode()}, {"message", error.what()}};
   }
@@ -281,7 +285,7 @@ nlohmann::json DescribeRequestedQuery(const nlohmann::json& request) {
 const IsolatedFunction kRunLocalQuery{"run_local_query", RunRequestedQuery};
 const IsolatedFunction kDescribeFederationQuery{"describe_federation_query", DescribeRequestedQuery};
 
-std::optional<PackedRows> RunLocalQuery(const Federation& federation, const std::string& sql,
+std::optional<PackedRows> RunLocalQuery(const std::vector<CatalogTable>& tables, const std::string& sql,
                                         const std::string& user_name) {
   if (sql.size() > importer::kMaxSqlBytes) {
     throw PostgresError(sqlstate::kLimitExceeded, fmt::format("the query has {} bytes, above the limit of {}",
@@ -289,8 +293,7 @@ std::optional<PackedRows> RunLocalQuery(const Federation& federation, const std:
   }
   try {
     const nlohmann::json response = CallIsolated(
-        kRunLocalQuery, {{"policy", MakePolicyDocument(federation)}, {"sql", sql}, {"user_name", user_name}},
-        kLocalQueryLimits);
+        kRunLocalQuery, {{"tables", tables}, {"sql", sql}, {"user_name", user_name}}, kLocalQueryLimits);
     if (response.contains("code"))
       throw PostgresError(response.at("code").get<std::string>(), response.at("message"));
     return response.at("rows").get<std::optional<PackedRows>>();

@@ -1,0 +1,35 @@
+// The answers of one report over its business dates (docs/answer_tables.md).
+#pragma once
+
+#include <cstdint>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "common/sql_type.h"
+#include "log/query_template.h"
+
+namespace tercet {
+
+// The name of each query that a PostgreSQL client submits. It identifies no report.
+inline constexpr const char* kUnnamedQuery = "query";
+
+struct DatedAnswer {
+  std::string business_date;
+  QueryArguments arguments;  // without an `as_of` that equals `business_date`
+  std::string batch_id;
+  std::string exact_batch_id;  // BatchStatus::GetExactId
+  std::set<std::string> absent_owners;
+  std::set<std::string> stale_owners;
+  // If false, the output is committed, and may turn out to replace the answer of its date and arguments.
+  bool is_opened = true;
+};
+
+struct ReleasedReport {
+  std::string name;
+  uint32_t number = 0;               // unique, and unchanged by later log entries
+  std::vector<DatedAnswer> answers;  // by business date, then arguments
+  RowSet columns;                    // of the last accepted answer of the latest business date; no rows
+};
+
+}  // namespace tercet

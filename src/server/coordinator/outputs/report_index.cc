@@ -1,0 +1,122 @@
+#include "server/coordinator/outputs/report_index.h"
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "log/reruns.h"
+
+namespace tercet {
+namespace {
+
+// The runs of one report for one business date and one set of arguments.
+struct Runs {
+  std::optional<DatedAnswer> released;  // the last one
+  uint64_t log_index = 0;               // of `released`
+  std::optional<DatedAnswer> unopened;  // a later one
+};
+
+struct ReportRuns {
+  uint32_t number = 0;
+  std::map<std::pair<std::string, QueryArguments>, Runs> runs;
+};
+
+DatedAnswer MakeDatedAnswer(const BatchStatus& status, const BatchQuery& query) {
+  DatedAnswer answer{.business_date = status.business_date,
+                     .arguments = query.arguments,
+                     .batch_id = status.batch_id,
+                     .exact_batch_id = status.GetExactId(),
+                     .absent_owners = query.absent_owners};
+  std::erase_if(answer.arguments, [&](const auto& argument) {
+    return argument.first == "as_of" && argument.second == status.business_date;
+  });
+  return answer;
+}
+
+// std::nullopt if the last attempt of `query` has no committed output.
+std::optional<QueryState> FindOutputState(const CoordinatorContext& context, const Answers& answers,
+                                          const LoggedBatch& original, size_t query) {
+  std::optional<LoggedBatch> rerun;
+  if (!original.rerun_ids.empty())
+    rerun =
+        context.log.ReadState([&](const LogState& state) { return GetLastAttempt(state, original, query); });
+  const LoggedBatch& attempt = rerun ? *rerun : original;
+  if (attempt.outcomes[query].kind != QueryOutcome::Kind::kCommitted) return std::nullopt;
+  QueryStatus status;
+  answers.FillStatus(attempt, query, status);
+  return status.state;
+}
+
+std::map<std::string, ReportRuns> CollectRuns(const CoordinatorContext& context, const Answers& answers) {
+  // Any organization can submit any text under any name for this recipient, so only its own batches count.
+  const auto is_listed = [&](const LoggedBatch& batch) {
+    return batch.original_id.empty() && batch.record->recipient == context.organization &&
+           batch.IsNamedBy(context.organization) && !batch.record->business_date.empty();
+  };
+  std::map<std::string, ReportRuns> reports;
+  for (const LoggedBatch& batch : context.ListBatches(is_listed)) {
+    const BatchStatus status{.batch_id = context.GetBatchName(batch),
+                             .log_index = batch.log_index,
+                             .business_date = batch.record->business_date};
+    for (size_t index = 0; index < batch.outcomes.size(); ++index) {
+      const BatchQuery& query = batch.record->queries[index];
+      if (query.name == kUnnamedQuery || !query.feedback_recipients.empty()) continue;
+      ReportRuns& report =
+          reports.try_emplace(query.name, ReportRuns{static_cast<uint32_t>(reports.size())}).first->second;
+      DatedAnswer answer = MakeDatedAnswer(status, query);
+      answer.stale_owners = batch.record->ListStaleOwners(query);
+      const std::pair key(answer.business_date, answer.arguments);
+      if (batch.is_purged && !report.runs.contains(key)) continue;  // its state would cost a disk read
+      const std::optional<QueryState> state = FindOutputState(context, answers, batch, index);
+      if (state == QueryState::kRunning) {
+        answer.is_opened = false;
+        report.runs[key].unopened = std::move(answer);
+      } else if (state == QueryState::kReleased && batch.is_purged) {
+        report.runs.erase(key);  // the answer that it replaced stays replaced
+      } else if (state == QueryState::kReleased) {
+        report.runs[key] = {std::move(answer), batch.log_index};
+      }
+    }
+  }
+  return reports;
+}
+
+}  // namespace
+
+std::vector<ReleasedReport> ReportIndex::ListReports() {
+  std::vector<ReleasedReport> reports;
+  for (const auto& [name, report_runs] : CollectRuns(context_, answers_)) {
+    ReleasedReport report{name, report_runs.number};
+    std::pair<std::string, uint64_t> latest_order;
+    std::string latest_batch_id;
+    for (const auto& [key, runs] : report_runs.runs) {
+      if (runs.unopened) report.answers.push_back(*runs.unopened);
+      if (!runs.released) continue;
+      report.answers.push_back(*runs.released);
+      if (std::pair order(key.first, runs.log_index); order > latest_order) {
+        latest_order = std::move(order);
+        latest_batch_id = runs.released->exact_batch_id;
+      }
+    }
+    if (latest_batch_id.empty()) continue;
+    report.columns = LoadColumns(name, latest_batch_id);
+    reports.push_back(std::move(report));
+  }
+  return reports;
+}
+
+RowSet ReportIndex::LoadColumns(const std::string& report_name, const std::string& exact_batch_id) {
+  if (const std::scoped_lock lock(mutex_); columns_by_report_[report_name].exact_batch_id == exact_batch_id)
+    return columns_by_report_[report_name].columns;
+  try {
+    const PackedRows rows = answers_.FetchAnswer({exact_batch_id, report_name});
+    RowSet columns{rows.column_names, rows.column_types};
+    const std::scoped_lock lock(mutex_);
+    columns_by_report_[report_name] = {exact_batch_id, columns};
+    return columns;
+  } catch (const UserError& error) {
+    throw EnvironmentError(error.what());  // a concurrent purge, which a retry sees
+  }
+}
+
+}  // namespace tercet

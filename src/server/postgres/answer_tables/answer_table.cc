@@ -1,0 +1,188 @@
+#include "server/postgres/answer_tables/answer_table.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <array>
+#include <nlohmann/json.hpp>
+#include <optional>
+
+#include "common/ascii.h"
+#include "common/row_literal.h"
+
+namespace tercet::postgres {
+namespace {
+
+constexpr std::string_view kRowNumberColumn = "tercet_row_number";
+constexpr std::string_view kRenamePrefix = "report_";
+constexpr size_t kRowsPerInsertion = 16'384;
+
+SqlValue FormatOwners(const std::set<std::string>& owners) {
+  return owners.empty() ? SqlValue() : fmt::to_string(fmt::join(owners, ","));
+}
+
+// A text column with one value per answer.
+struct MetadataColumn {
+  std::string_view name;
+  SqlValue (*get_value)(const DatedAnswer&);
+};
+
+constexpr auto kMetadataColumns = std::to_array<MetadataColumn>({
+    {"tercet_batch_id", [](const DatedAnswer& answer) { return SqlValue(answer.batch_id); }},
+    {"tercet_arguments",
+     [](const DatedAnswer& answer) {
+       return answer.arguments.empty() ? SqlValue() : nlohmann::json(answer.arguments).dump();
+     }},
+    {"tercet_absent_owners", [](const DatedAnswer& answer) { return FormatOwners(answer.absent_owners); }},
+    {"tercet_stale_owners", [](const DatedAnswer& answer) { return FormatOwners(answer.stale_owners); }},
+});
+
+bool IsReservedName(const std::string& name) {
+  const std::string lower_case_name = ConvertToLowerCase(name);
+  return lower_case_name == kBusinessDateColumn || lower_case_name.starts_with("tercet_");
+}
+
+std::optional<size_t> FindColumn(const std::vector<std::string>& names, const std::string& name) {
+  const auto match = std::ranges::find(names, ConvertToLowerCase(name), ConvertToLowerCase);
+  return match == names.end() ? std::nullopt : std::optional<size_t>(match - names.begin());
+}
+
+// A value of TypeKind::kOther is stored as its text.
+const SqlType& GetStoredType(const SqlType& type) {
+  return type.kind == TypeKind::kOther ? kVarcharType : type;
+}
+
+// std::nullopt unless `target_type` holds the same value.
+std::optional<SqlValue> ConvertExactly(const SqlValue& value, const SqlType& type,
+                                       const SqlType& target_type) {
+  if (IsNull(value) || type == target_type) return value;
+  if (!IsIntegerOrDecimal(type) || !IsIntegerOrDecimal(target_type)) return std::nullopt;
+  const BigInt scaled = std::get<BigInt>(value) * GetPowerOfTen(target_type.scale);
+  const BigInt divisor = GetPowerOfTen(type.scale);
+  const BigInt converted = scaled / divisor;
+  if (converted * divisor != scaled || !GetTypeRange(target_type).Contains({converted, converted}))
+    return std::nullopt;
+  return converted;
+}
+
+// Stores the rows as (answer_index, row_number, c0, c1, ...), from which a view derives the table.
+class TableBuilder {
+ public:
+  TableBuilder(DuckDbConnection& connection, const ReleasedReport& report)
+      : connection_(connection),
+        report_(report),
+        storage_name_(fmt::format("tercet_rows_{}", report.number)),
+        errors_(report.columns.column_types.size()) {
+    RowSet storage{{"answer_index", "row_number"}, {ParseType("INTEGER"), kBigintType}};
+    for (const SqlType& type : report.columns.column_types) {
+      storage.column_names.push_back(fmt::format("c{}", types_.size()));
+      storage.column_types.push_back(types_.emplace_back(GetStoredType(type)));
+    }
+    connection.CreateTable(storage_name_, storage);
+  }
+
+  void InsertAnswer(size_t answer_index, const PackedRows& answer) {
+    std::vector<std::optional<size_t>> sources;
+    sources.reserve(types_.size());
+    for (const std::string& name : report_.columns.column_names)
+      sources.push_back(FindColumn(answer.column_names, name));
+    std::vector<SqlRow> rows;
+    size_t inserted_count = 0;
+    const auto flush_rows = [&] {
+      connection_.Execute(fmt::format("INSERT INTO {} SELECT {}, {} + row_number() OVER (), * FROM ({})",
+                                      storage_name_, answer_index, inserted_count,
+                                      FormatRowsLiteral(types_, rows)));
+      inserted_count += rows.size();
+      rows.clear();
+    };
+    answer.VisitRows([&](const SqlRow& source_row) {
+      SqlRow& row = rows.emplace_back(types_.size());
+      for (size_t column = 0; column < row.size(); ++column) {
+        if (const std::optional<size_t> source = sources[column])
+          row[column] = ConvertValue(source_row[*source], answer.column_types[*source], answer_index, column);
+      }
+      if (rows.size() == kRowsPerInsertion) flush_rows();
+    });
+    if (!rows.empty()) flush_rows();
+  }
+
+  void CreateView() {
+    std::vector<std::string> expressions = {
+        FormatLookup([](const DatedAnswer& answer) { return SqlValue(answer.business_date); }, "DATE")};
+    for (size_t column = 0; column < types_.size(); ++column) {
+      std::string cases;
+      for (const auto& [answer_index, message] : errors_[column])
+        cases += fmt::format(" WHEN {} THEN error({})", answer_index, QuoteString(message));
+      expressions.push_back(cases.empty() ? fmt::format("c{}", column)
+                                          : fmt::format("CASE answer_index{} ELSE c{} END", cases, column));
+    }
+    expressions.emplace_back("row_number");
+    for (const MetadataColumn& column : kMetadataColumns)
+      expressions.push_back(FormatLookup(column.get_value, "VARCHAR"));
+    std::vector<std::string> names = MakeTableColumns(report_).column_names;
+    for (std::string& name : names) name = QuoteIdentifier(name);
+    connection_.Execute(
+        fmt::format("CREATE SCHEMA IF NOT EXISTS {0}; CREATE VIEW {0}.{1} ({2}) AS SELECT {3} FROM main.{4}",
+                    kAnswerSchema, QuoteIdentifier(report_.name), fmt::join(names, ", "),
+                    fmt::join(expressions, ", "), storage_name_));
+  }
+
+ private:
+  SqlValue ConvertValue(const SqlValue& value, const SqlType& type, size_t answer_index, size_t column) {
+    if (std::optional<SqlValue> converted = ConvertExactly(value, GetStoredType(type), types_[column]))
+      return std::move(*converted);
+    if (!errors_[column].contains(answer_index)) {
+      const DatedAnswer& answer = report_.answers.at(answer_index);
+      errors_[column][answer_index] = fmt::format(
+          "column {0} of report {1} is {2}, but its {3} values of {4} have no exact conversion to that type; "
+          "exclude that business_date, or read tercet.answer('{5}', '{1}')",
+          report_.columns.column_names[column], report_.name, types_[column].name, type.name,
+          answer.business_date, answer.batch_id);
+    }
+    return {};
+  }
+
+  std::string FormatLookup(SqlValue (*get_value)(const DatedAnswer&), std::string_view type_name) const {
+    std::vector<std::string> literals;
+    literals.reserve(report_.answers.size());
+    for (const DatedAnswer& answer : report_.answers)
+      literals.push_back(FormatLiteral(get_value(answer), kVarcharType));
+    return fmt::format("(SELECT [{}]::{}[])[answer_index + 1]", fmt::join(literals, ", "), type_name);
+  }
+
+  DuckDbConnection& connection_;
+  const ReleasedReport& report_;
+  const std::string storage_name_;
+  std::vector<SqlType> types_;                         // of the report's columns
+  std::vector<std::map<size_t, std::string>> errors_;  // by column, then answer index
+};
+
+}  // namespace
+
+RowSet MakeTableColumns(const ReleasedReport& report) {
+  RowSet columns;
+  const auto add_column = [&](std::string_view name, const SqlType& type) {
+    columns.column_names.emplace_back(name);
+    columns.column_types.push_back(type);
+  };
+  add_column(kBusinessDateColumn, ParseType("DATE"));
+  const std::vector<std::string>& names = report.columns.column_names;
+  for (size_t index = 0; index < names.size(); ++index) {
+    std::string name = names[index];
+    while (IsReservedName(name) || FindColumn(names, name).value_or(index) != index)
+      name.insert(0, kRenamePrefix);
+    add_column(name, GetStoredType(report.columns.column_types[index]));
+  }
+  add_column(kRowNumberColumn, kBigintType);
+  for (const MetadataColumn& column : kMetadataColumns) add_column(column.name, kVarcharType);
+  return columns;
+}
+
+void CreateAnswerTable(DuckDbConnection& connection, const ReleasedReport& report,
+                       const LoadedAnswers& answers) {
+  TableBuilder builder(connection, report);
+  for (const auto& [answer_index, rows] : answers) builder.InsertAnswer(answer_index, rows);
+  builder.CreateView();
+}
+
+}  // namespace tercet::postgres

@@ -1,0 +1,28 @@
+// The table `answers.NAME` of one report: its columns, and its construction in DuckDB.
+#pragma once
+
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "common/duckdb.h"
+#include "server/answers/packed_rows.h"
+#include "server/api/released_report.h"
+
+namespace tercet::postgres {
+
+inline constexpr std::string_view kAnswerSchema = "answers";
+inline constexpr std::string_view kBusinessDateColumn = "business_date";
+
+// By index in ReleasedReport::answers.
+using LoadedAnswers = std::map<size_t, PackedRows>;
+
+// kBusinessDateColumn, the report's columns, then those that describe each row's answer.
+RowSet MakeTableColumns(const ReleasedReport& report);
+
+// Creates the table with the rows of `answers`. A column of an earlier answer whose values do not have the
+// table's type raises an error when a statement reads it. Throws DuckDbError.
+void CreateAnswerTable(DuckDbConnection& connection, const ReleasedReport& report,
+                       const LoadedAnswers& answers);
+
+}  // namespace tercet::postgres

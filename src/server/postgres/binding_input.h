@@ -1,0 +1,31 @@
+// A statement with parameters, and the tables against which a child process binds it.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "server/api/released_report.h"
+#include "server/isolation/isolated_call.h"
+
+namespace tercet::postgres {
+
+struct BindingInput {
+  std::string sql;
+  nlohmann::json tables;  // for DecodeBindingCatalog
+  bool is_local = false;  // `sql` names none of `tables`
+
+  // For a child process that binds `sql` with several choices of literals.
+  IsolationLimits SelectLimits() const;
+};
+
+// Whether a token of `sql` is the name of one of the federation's tables.
+bool NamesFederationTable(const Federation& federation, const std::string& sql);
+
+BindingInput MakeBindingInput(const Federation& federation, const std::string& sql);
+// For a statement on the answer tables of `reports`.
+BindingInput MakeBindingInput(const std::vector<ReleasedReport>& reports, const std::string& sql);
+Catalog DecodeBindingCatalog(const nlohmann::json& tables);
+
+}  // namespace tercet::postgres
