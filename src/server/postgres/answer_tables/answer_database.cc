@@ -41,14 +41,31 @@ json ParseSelect(DuckDbConnection& connection, const std::string& sql) {
   return importer::ParseSerializerOutput(QueryText(connection, "json_serialize_sql", sql), sql);
 }
 
+// DuckDB parses two keywords as column names, which would hide a date filter. They become function calls.
+AnswerQuery DecodeQuery(const json& request) {
+  auto query = request.get<AnswerQuery>();
+  std::string sql;
+  SqlToken previous;
+  for (const SqlToken& token : TokenizeSql(query.sql)) {
+    std::string_view text = token.text;
+    if (!previous.Matches(".") && !previous.Matches("as")) {
+      if (token.Matches("current_date")) text = "today()";
+      if (token.Matches("current_timestamp")) text = "now()";
+    }
+    sql.append(token.separator).append(text);
+    previous = token;
+  }
+  query.sql = std::move(sql);
+  return query;
+}
+
 // Throws unless `query` passes CheckAnswerStatement.
 DuckDbConnection CreateDatabase(const AnswerQuery& query, const std::vector<LoadedAnswers>& answers) {
   DuckDbConnection connection(
       DuckDbDatabase({.memory_limit_bytes = kMemoryLimitBytes, .optimizers = ListAllowedOptimizers()}));
-  // The plan and the execution must agree on the time. DuckDB binds current_timestamp to the last macro.
+  // The plan and the execution must agree on the time.
   connection.Execute(
-      fmt::format("CREATE MACRO now() AS make_timestamp({}); CREATE MACRO today() AS now()::DATE; "
-                  "CREATE MACRO current_date() AS today(); CREATE MACRO get_current_timestamp() AS now()",
+      fmt::format("CREATE MACRO now() AS make_timestamp({}); CREATE MACRO today() AS now()::DATE",
                   query.unix_time * kMicrosecondsPerSecond));
   for (size_t index = 0; index < query.reports.size(); ++index)
     CreateAnswerTable(connection, query.reports[index], answers.at(index));
@@ -98,7 +115,7 @@ json ListRequestedNames(const json& sql) {
 }
 
 json PlanRequestedQuery(const json& request) {
-  const auto query = request.get<AnswerQuery>();
+  const AnswerQuery query = DecodeQuery(request);
   DuckDbConnection connection = CreateDatabase(query, std::vector<LoadedAnswers>(query.reports.size()));
   AnswerQueryPlan plan;
   for (const SqlRow& column :
@@ -113,7 +130,7 @@ json PlanRequestedQuery(const json& request) {
 }
 
 json RunRequestedQuery(const json& request) {
-  const auto query = request.at("query").get<AnswerQuery>();
+  const AnswerQuery query = DecodeQuery(request.at("query"));
   DuckDbConnection connection = CreateDatabase(query, request.at("answers"));
   const std::string select = fmt::format("FROM query({})", QuoteString(query.sql));
   const size_t max_row_count = kMaxResultValueCount / connection.QueryRows("DESCRIBE " + select).rows.size();
