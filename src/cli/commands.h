@@ -22,6 +22,7 @@ void AddExplainCommand(CLI::App& app);
 void AddReviewCommands(CLI::App& app);      // approve, revoke, approvals
 void AddBatchCommands(CLI::App& app);       // submit, status, cancel, fetch, run
 void AddInspectionCommands(CLI::App& app);  // audit, doctor
+void AddViewCommands(CLI::App& app);
 void AddPurgeCommand(CLI::App& app);
 void AddPolicyCommands(CLI::App& app);
 void AddRetireWorkerCommand(CLI::App& app);

@@ -27,6 +27,7 @@
 #include "server/postgres/parameter_types.h"
 #include "server/postgres/system_catalog.h"
 #include "server/sql/template_meaning.h"
+#include "server/sql/views/definition_check.h"
 #include "server/worker/isolated_source_read.h"
 
 namespace tercet {
@@ -41,6 +42,7 @@ void AddCommands(CLI::App& app) {
   AddExplainCommand(app);
   AddReviewCommands(app);
   AddBatchCommands(app);
+  AddViewCommands(app);
   AddPurgeCommand(app);
   AddPolicyCommands(app);
   AddInspectionCommands(app);
@@ -121,7 +123,7 @@ int main(int argument_count, char** arguments) {
          tercet::kExplainQuery, tercet::postgres::kRunLocalQuery, tercet::postgres::kDescribeFederationQuery,
          tercet::postgres::kInferParameterTypes, tercet::postgres::kAddWideningCasts,
          tercet::postgres::kListAnswerTableNames, tercet::postgres::kPlanAnswerQuery,
-         tercet::postgres::kRunAnswerQuery});
+         tercet::postgres::kRunAnswerQuery, tercet::kCheckDefinitions});
   }
   tercet::EnableIsolatedCalls();
   return tercet::RunCommandLine(argument_count, arguments);

@@ -432,6 +432,12 @@ void LogState::ApplyRecord(const LogEntry& entry, const OverflowConfirmationReco
   outcome.is_overflow_confirmed = true;
 }
 
+const LoggedDefinitions& LogState::GetDefinitions(const std::string& organization) const {
+  static const LoggedDefinitions kEmpty;
+  const auto definitions = definitions_.find(organization);
+  return definitions == definitions_.end() ? kEmpty : definitions->second;
+}
+
 void LogState::ApplyRecord(const LogEntry& entry, const SuspensionRecord& record) {
   if (entry.statement.author != parties_[0])
     throw UserError(fmt::format("only {} suspends batches", parties_[0]));

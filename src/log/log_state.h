@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "log/approvals.h"
+#include "log/definitions.h"
 #include "log/delivery_order.h"
 #include "log/entry.h"
 #include "log/policy_changes.h"
@@ -177,6 +178,7 @@ class LogState {
   // For the entries that follow.
   void SetParties(const ComputingParties& parties);
   const PolicyChanges& GetPolicyChanges() const { return policy_changes_; }
+  const LoggedDefinitions& GetDefinitions(const std::string& organization) const;
 
  private:
   using SnapshotKey = std::pair<std::string, std::string>;  // owner, snapshot ID
@@ -206,6 +208,9 @@ class LogState {
   void ApplyRecord(const LogEntry& entry, const PartyReplacement& record);
   void ApplyRecord(const LogEntry& entry, const ReplanRecord& record);
   void ApplyRecord(const LogEntry& entry, const PurgeRecord& record);
+  void ApplyRecord(const LogEntry& entry, const DefinitionRecord& record) {
+    definitions_[entry.statement.author].ApplyRecord(entry, record);
+  }
   void ApplyRecord(const LogEntry& entry, SizeRecord record) {
     size_records_.ApplyRecord(entry, std::move(record));
   }
@@ -239,6 +244,7 @@ class LogState {
   std::map<uint64_t, uint64_t> retention_indexes_;
   Approvals approvals_;
   PolicyChanges policy_changes_;
+  std::map<std::string, LoggedDefinitions> definitions_;  // by organization
   std::set<std::string> purged_keys_;
   SizeRecords size_records_;
   std::map<RunKey, RunHistories> runs_;

@@ -66,6 +66,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReceiptRecord, batch_id, query)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OverflowConfirmationRecord, batch_id, query)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Suspension, awaited_organization, is_probe)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SuspensionRecord, suspensions)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DefinitionRecord, request_id, statements, base_index)
 
 // The last two keys are omitted if empty, since the ID of a policy change covers this text.
 inline void to_json(nlohmann::json& json, const Organization& organization) {

@@ -17,7 +17,7 @@ constexpr std::array<std::string_view, std::variant_size_v<Record>> kTypeNames =
     "revocation", "batch",       "output",    "termination", "overflow",
     "delivery",   "compaction",  "policy",    "carry_over",  "purge",
     "sizes",      "batch_alias", "departure", "receipt",     "overflow_confirmation",
-    "suspension"};
+    "suspension", "definition"};
 
 template <size_t Index = 0>
 Record ParseBody(const std::string& type_name, const nlohmann::json& body) {

@@ -336,11 +336,18 @@ struct SizeRecord {
   std::string policy_hash;  // which determines the queries' statistics; empty in earlier records
 };
 
-using Record =
-    std::variant<SnapshotRecord, PartyReplacement, ReplanRecord, DropRecord, ApprovalRecord, RevocationRecord,
-                 BatchRecord, OutputRecord, TerminationRecord, OverflowRecord, DeliveryRecord,
-                 CompactionRecord, PolicyRecord, CarryOverRecord, PurgeRecord, SizeRecord, BatchAliasRecord,
-                 DepartureRecord, ReceiptRecord, OverflowConfirmationRecord, SuspensionRecord>;
+// Changes the author's views and macros.
+struct DefinitionRecord {
+  std::string request_id;                         // equal for the retries of one command
+  std::map<std::string, std::string> statements;  // by name: the CREATE statement, or empty to drop it
+  uint64_t base_index = 0;
+};
+
+using Record = std::variant<SnapshotRecord, PartyReplacement, ReplanRecord, DropRecord, ApprovalRecord,
+                            RevocationRecord, BatchRecord, OutputRecord, TerminationRecord, OverflowRecord,
+                            DeliveryRecord, CompactionRecord, PolicyRecord, CarryOverRecord, PurgeRecord,
+                            SizeRecord, BatchAliasRecord, DepartureRecord, ReceiptRecord,
+                            OverflowConfirmationRecord, SuspensionRecord, DefinitionRecord>;
 
 // Versioned JSON text with a fresh nonce, so that two equal records are distinct statements.
 std::string SerializeRecord(const Record& record);

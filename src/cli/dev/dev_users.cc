@@ -180,10 +180,13 @@ void DevUsers::ApproveQueries(const std::vector<QueryText>& queries, const std::
   });
 }
 
+Client& DevUsers::GetRecipientClient(const std::string& recipient) {
+  return *clients_.at(recipient.empty() ? federation_.GetFederation().recipients.front() : recipient);
+}
+
 bool DevUsers::RunBatch(const std::vector<QueryText>& queries, const std::string& recipient,
                         const fs::path& output_directory) {
-  Client& client =
-      *clients_.at(recipient.empty() ? federation_.GetFederation().recipients.front() : recipient);
+  Client& client = GetRecipientClient(recipient);
   const std::string batch_id = "dev-" + EncodeHex(GenerateRandomBytes(6));
   const std::vector<LinkStatus> initial_links = federation_.GetLinkShaper().GetLinkStatuses();
   BatchStatus status;

@@ -17,6 +17,8 @@ class DevUsers {
   // Returns once every coordinator is ready and has all its workers.
   explicit DevUsers(DevFederation& federation);
 
+  // An empty `recipient` is the federation's default.
+  Client& GetRecipientClient(const std::string& recipient);
   // Adds the files DIRECTORY/<organization>/<table>/* and DIRECTORY/public/<table>/*.
   void AddSnapshots(const std::filesystem::path& data_directory);
   // Approves on behalf of every owner. An empty `recipient` is the federation's default.

@@ -11,6 +11,7 @@
 #include "cli/dev/dev_users.h"
 #include "cli/dev/process_lifetime.h"
 #include "cli/organization_directory.h"
+#include "cli/query_files.h"
 #include "common/files.h"
 
 namespace tercet {
@@ -25,7 +26,7 @@ struct StartOptions {
   fs::path data_directory;
   fs::path output_directory;
   std::string recipient;
-  std::vector<fs::path> query_files;
+  QueryFiles files;
 };
 
 std::string QuoteForShell(const std::string& text) {
@@ -44,9 +45,11 @@ void ValidateRecipient(const Federation& federation, const std::string& recipien
 // Does as much as the options allow. Returns false if a query ran and was not released.
 bool RunWorkload(DevFederation& federation, const StartOptions& options) {
   ValidateRecipient(federation.GetFederation(), options.recipient);
-  const std::vector<QueryText> queries = ReadQueryFiles(options.query_files);
+  const std::vector<QueryText> queries = options.files.LoadQueries();
   if (!options.output_directory.empty()) GetSystemFileSystem().CreateDirectories(options.output_directory);
   DevUsers users(federation);
+  if (!options.files.views_path.empty())
+    users.GetRecipientClient(options.recipient).ChangeDefinitions(ReadFile(options.files.views_path));
   if (!options.data_directory.empty()) users.AddSnapshots(options.data_directory);
   if (queries.empty()) return true;
   users.ApproveQueries(queries, options.recipient);
@@ -128,7 +131,7 @@ CLI::App* AddStartCommand(CLI::App& dev, const std::string& name, const std::str
       ->check(CLI::Range(1, 1 << 30));
   command->add_option("--recipient", options.recipient,
                       "Who receives the answers; default: the first recipient");
-  command->add_option("queries", options.query_files, "SQL files, one query each");
+  AddQueryFileOptions(*command, options.files);
   return command;
 }
 

@@ -5,11 +5,12 @@
 #include <iostream>
 
 #include "cli/commands.h"
+#include "cli/query_files.h"
 #include "cli/reference/pooled_database.h"
 #include "common/error.h"
+#include "common/files.h"
 #include "common/text_table.h"
 #include "server/answers/answer_writer.h"
-#include "server/client/client.h"
 
 namespace tercet {
 namespace {
@@ -23,7 +24,7 @@ struct ReferenceOptions {
   // Makes a join whose condition is in WHERE linear instead of quadratic. It is off because the query as
   // written defines the answer; turn it on for large tables (journal/reference_command.md).
   bool optimizes_joins = false;
-  std::vector<fs::path> query_files;
+  QueryFiles files;
 };
 
 // `contents` is by file name. No file is replaced before all are written.
@@ -41,7 +42,7 @@ void ReplaceFiles(const fs::path& directory, const std::map<std::string, std::st
 }
 
 void RunReference(const ReferenceOptions& options) {
-  const std::vector<QueryText> queries = ReadQueryFiles(options.query_files);
+  const std::vector<QueryText> queries = options.files.LoadQueries();
   std::map<std::string, std::string> answers;
   for (const QueryText& query : queries) {
     if (!answers.emplace(query.name + ".csv", "").second)
@@ -80,7 +81,7 @@ void AddReferenceCommand(CLI::App& app) {
       ->required();
   command->add_flag("--optimize-joins", options->optimizes_joins,
                     "Let DuckDB push filters down and reorder joins; default: evaluate as written");
-  command->add_option("queries", options->query_files, "SQL files, one query each")->required();
+  AddQueryFileOptions(*command, options->files)->required();
   command->callback([options] { RunReference(*options); });
 }
 

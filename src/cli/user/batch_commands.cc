@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "cli/commands.h"
+#include "cli/query_files.h"
 #include "cli/user/batch_output.h"
 #include "cli/user/client_options.h"
 #include "common/crypto.h"
@@ -26,7 +27,7 @@ constexpr std::chrono::seconds kDeliveryPollInterval{2};
 struct BatchOptions {
   ClientOptions client;
   std::string batch_id;
-  std::vector<std::filesystem::path> query_paths;
+  QueryFiles files;
   std::vector<std::string> query_names;
   std::string recipient;
   std::vector<uint64_t> versions;
@@ -70,16 +71,32 @@ void WaitForDeliveries(Client& client, const BatchRequest& request,
   }
 }
 
+// With a business date, an unavailable coordinator is awaited until `deadline`, as a delivery is.
+Definitions WaitForDefinitions(Client& client, const BatchOptions& options,
+                               std::chrono::steady_clock::time_point deadline) {
+  for (std::string reported_cause;; std::this_thread::sleep_for(kDeliveryPollInterval)) {
+    try {
+      return client.ListDefinitions(options.recipient);
+    } catch (const EnvironmentError& error) {
+      if (options.business_date.empty() || std::chrono::steady_clock::now() >= deadline) throw;
+      if (std::exchange(reported_cause, error.what()) != error.what())
+        std::cerr << fmt::format("waiting for the coordinator ({})\n",
+                                 EscapeControlCharacters(reported_cause));
+    }
+  }
+}
+
 BatchStatus SubmitBatch(Client& client, const BatchOptions& options, const std::string& batch_id) {
-  const BatchRequest request{batch_id,
-                             ReadQueryFiles(options.query_paths),
-                             options.recipient,
-                             ResolveVersions(client, options.versions),
-                             options.arguments,
-                             options.business_date,
-                             options.absent_owners};
-  if (request.business_date.empty()) return client.Submit(request);
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(options.deadline_seconds);
+  const BatchRequest request{
+      batch_id,
+      options.files.LoadQueries([&] { return WaitForDefinitions(client, options, deadline); }),
+      options.recipient,
+      ResolveVersions(client, options.versions),
+      options.arguments,
+      options.business_date,
+      options.absent_owners};
+  if (request.business_date.empty()) return client.Submit(request);
   while (true) {
     WaitForDeliveries(client, request, deadline);
     try {
@@ -146,13 +163,17 @@ BatchStatus SubmitOwnBatch(Client& client, const BatchOptions& options, const st
   } catch (const UserError&) {
     if (!HasOwnBatch(client, batch_id)) throw;
   }
-  if (options.approves) client.Approve({ReadQueryFiles(options.query_paths), options.recipient}, start_time);
+  if (options.approves)
+    client.Approve(
+        {options.files.LoadQueriesToApprove([&] { return client.ListDefinitions(options.recipient); }),
+         options.recipient},
+        start_time);
   std::cerr << fmt::format("submitting batch {}\n", batch_id);
   return SubmitBatch(client, options, batch_id);
 }
 
 void RunBatch(const BatchOptions& options) {
-  ValidateAnswerOptions(options.answers, options.query_paths.size());
+  ValidateAnswerOptions(options.answers, options.files.paths.size());
   const std::unique_ptr<Client> client = options.client.MakeClient();
   const std::string batch_id =
       options.batch_id.empty() ? "run-" + EncodeHex(GenerateRandomBytes(6)) : options.batch_id;
@@ -163,7 +184,7 @@ void RunBatch(const BatchOptions& options) {
 }
 
 CLI::Option& AddSubmissionOptions(CLI::App& command, BatchOptions& options) {
-  AddQueryFilesArgument(command, options.query_paths);
+  AddQueryFileOptions(command, options.files)->required();
   AddRecipientOption(command, options.recipient);
   AddSnapshotOption(command, options.versions);
   AddArgumentOption(command, options.arguments);

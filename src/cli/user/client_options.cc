@@ -37,12 +37,6 @@ void AddClientOptions(CLI::App& command, ClientOptions& options) {
       ->group(group);
 }
 
-void AddQueryFilesArgument(CLI::App& command, std::vector<std::filesystem::path>& paths) {
-  command.add_option("queries", paths, "Files with one SELECT each; a query is named after its file")
-      ->type_name("QUERY.sql")
-      ->required();
-}
-
 CLI::Option* AddBusinessDateOption(CLI::App& command, std::string& business_date,
                                    const std::string& description) {
   return command.add_option("--as-of", business_date, description)

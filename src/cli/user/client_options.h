@@ -24,7 +24,6 @@ struct ClientOptions {
 
 // Adds --config, --as and --timeout. `options` must outlive `command`, as must the targets below.
 void AddClientOptions(CLI::App& command, ClientOptions& options);
-void AddQueryFilesArgument(CLI::App& command, std::vector<std::filesystem::path>& paths);
 void AddRecipientOption(CLI::App& command, std::string& recipient);
 // Adds --as-of. An empty value, as from an unset variable of a script, is an error.
 CLI::Option* AddBusinessDateOption(CLI::App& command, std::string& business_date,

@@ -4,6 +4,7 @@
 
 #include "catalog/publisher_copy.h"
 #include "cli/commands.h"
+#include "cli/query_files.h"
 #include "cli/user/client_options.h"
 #include "common/files.h"
 #include "common/text_table.h"
@@ -22,7 +23,7 @@ namespace {
 
 struct ExplainOptions {
   ClientOptions client;
-  std::vector<std::filesystem::path> query_paths;
+  QueryFiles files;
   std::string recipient;
   QueryArguments arguments;
   std::string format;
@@ -106,12 +107,15 @@ void WriteAdvisedFederation(const ExplainOptions& options, Client* client,
 }
 
 void RunExplain(const ExplainOptions& options) {
-  const std::vector<QueryText> queries =
-      BindExampleArguments(ReadQueryFiles(options.query_paths), options.arguments);
   if (options.manifest_path.empty() && options.client.config_path.empty())
     throw CLI::RequiredError("--config or --manifests");
   const std::unique_ptr<Client> client =
       options.manifest_path.empty() ? options.client.MakeClient() : nullptr;
+  const auto list_definitions = [&] {
+    return client ? client->ListDefinitions(options.recipient) : Definitions();
+  };
+  const std::vector<QueryText> queries =
+      BindExampleArguments(options.files.LoadQueries(list_definitions), options.arguments);
   if (!options.advised_federation_path.empty()) {
     WriteAdvisedFederation(options, client.get(), queries);
     return;
@@ -137,7 +141,7 @@ void AddExplainCommand(CLI::App& app) {
       app, "explain", "Show the stages, methods and cost of queries, and who learns what", RunExplain);
   command.footer("Runs nothing and needs no approval. Exits with 1 if a query would be refused.");
   command.get_option("--config")->required(false);
-  AddQueryFilesArgument(command, options.query_paths);
+  AddQueryFileOptions(command, options.files)->required();
   AddRecipientOption(command, options.recipient);
   AddArgumentOption(command, options.arguments);
   AddSnapshotOption(command, options.versions);

@@ -7,7 +7,9 @@
 #include <sstream>
 
 #include "cli/commands.h"
+#include "cli/query_files.h"
 #include "cli/user/client_options.h"
+#include "cli/user/query_changes.h"
 #include "common/error.h"
 #include "common/text_table.h"
 #include "server/api/api_json.h"
@@ -17,7 +19,7 @@ namespace {
 
 struct ReviewOptions {
   ClientOptions client;
-  std::vector<std::filesystem::path> query_paths;
+  QueryFiles files;
   std::vector<std::string> ids;
   std::string recipient;
   std::string format;
@@ -90,16 +92,35 @@ std::vector<ApprovalInfo> SelectApprovals(std::vector<ApprovalInfo> infos, const
   return infos;
 }
 
+void PrintReports(const std::vector<ApprovalReport>& reports,
+                  const std::vector<ApprovalInfo>& earlier_approvals, bool is_json) {
+  nlohmann::json document = reports;
+  std::string text;
+  for (size_t index = 0; index < reports.size(); ++index) {
+    text += FormatApprovalReport(reports[index]);
+    const auto change =
+        reports[index].refusal ? std::nullopt : FindQueryChange(reports[index], earlier_approvals);
+    if (!change) continue;
+    document[index]["change"] = *change;
+    text += FormatQueryChange(*change);
+  }
+  std::cout << (is_json ? FormatJson(document) : text);
+}
+
 void RunApprove(const ReviewOptions& options) {
   const auto start_time = std::chrono::steady_clock::now();
   const std::unique_ptr<Client> client = options.client.MakeClient();
-  ApprovalRequest request{.queries = ReadQueryFiles(options.query_paths),
+  const auto list_definitions = [&] { return client->ListDefinitions(options.recipient); };
+  ApprovalRequest request{.queries = options.is_dry_run
+                                         ? options.files.LoadQueries(list_definitions)
+                                         : options.files.LoadQueriesToApprove(list_definitions),
                           .recipient = client->ResolveRecipient(options.recipient),
                           .is_dry_run = options.is_dry_run,
                           .terms = options.terms};
+  const std::vector<ApprovalInfo> approvals = client->ListApprovals();
   for (const std::string& id : options.ids) {
     // A standing approval precedes a request, so an analyst's file cannot widen the permitted values.
-    const std::vector<ApprovalInfo> infos = SelectApprovals(client->ListApprovals(), id, request.recipient);
+    const std::vector<ApprovalInfo> infos = SelectApprovals(approvals, id, request.recipient);
     const ApprovalInfo& info = infos.front();
     for (const ApprovalInfo& other : infos) {
       if (std::ranges::find_first_of(info.query_ids, other.query_ids) == info.query_ids.end())
@@ -116,20 +137,19 @@ void RunApprove(const ReviewOptions& options) {
     request.terms.expiry_time = std::max<int64_t>(
         1, std::chrono::seconds(std::chrono::days(ParseIsoDate(options.last_date) + 1)).count());
   const std::vector<ApprovalReport> reports = client->Approve(request, start_time);
-  if (options.format == "json") {
-    std::cout << FormatJson(reports);
-  } else {
-    for (const ApprovalReport& report : reports) std::cout << FormatApprovalReport(report);
-  }
+  PrintReports(reports, approvals, options.format == "json");
   if (std::ranges::any_of(reports, [](const ApprovalReport& report) { return report.refusal.has_value(); })) {
     throw CLI::RuntimeError(kExitFailure);
   }
 }
 
 void RunRevoke(const ReviewOptions& options) {
-  const std::vector<QueryText> queries = ReadQueryFiles(options.query_paths);
+  const auto start_time = std::chrono::steady_clock::now();
+  const std::unique_ptr<Client> client = options.client.MakeClient();
+  const std::vector<QueryText> queries = options.files.LoadQueries(
+      [&] { return client->ListDefinitions(options.recipient, /*allows_stale=*/true); });
   const std::vector<std::string> unapproved_names =
-      options.client.MakeClient()->Revoke(queries, options.recipient, options.ids);
+      client->Revoke(queries, options.recipient, options.ids, start_time);
   std::vector<std::string> names = options.ids;
   for (const QueryText& query : queries) names.push_back(query.name);
   for (const std::string& name : names) {
@@ -161,15 +181,14 @@ std::pair<CLI::App&, ReviewOptions&> AddReviewCommand(CLI::App& app, const std::
                                                       const std::string& description,
                                                       void (*run)(const ReviewOptions&)) {
   auto [command, options] = AddClientCommand(app, name, description, run);
-  AddQueryFilesArgument(command, options.query_paths);
-  command.get_option("queries")->required(false);
+  AddQueryFileOptions(command, options.files);
   command
       .add_option("--id", options.ids,
                   "A query that `tercet approvals` lists, instead of its file; repeatable")
       ->type_name("ID")
       ->allow_extra_args(false);
   command.parse_complete_callback([&options] {
-    if (options.query_paths.empty() && options.ids.empty()) throw CLI::RequiredError("queries or --id");
+    if (options.files.paths.empty() && options.ids.empty()) throw CLI::RequiredError("queries or --id");
   });
   AddRecipientOption(command, options.recipient);
   return {command, options};

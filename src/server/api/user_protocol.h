@@ -23,6 +23,18 @@ constexpr MessageType MakeMetadataMessageType(std::string_view name) {
   return {.name = name, .sender_roles = {Role::kOwner, Role::kAnalyst, Role::kLoader}};
 }
 
+struct DefinitionListRequest {
+  std::string organization;   // empty: the federation's default recipient
+  bool allows_stale = false;  // while the log is stalled
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DefinitionListRequest, organization, allows_stale)
+
+struct DefinitionChangeRequest {
+  std::string request_id;  // random; makes a retry idempotent
+  std::string sql;         // CREATE and DROP statements
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DefinitionChangeRequest, request_id, sql)
+
 struct WorkerAddress {
   std::string name;
   std::string address;
@@ -179,6 +191,11 @@ inline constexpr Method<std::string, std::vector<QueryText>> kListQueryTexts{
     MakeUserMessageType("user.list_query_texts")};
 inline constexpr Method<CancelRequest, BatchStatus> kCancel{MakeUserMessageType("user.cancel")};
 inline constexpr Method<FetchRequest, PackedRows> kFetch{MakeUserMessageType("user.fetch")};
+// The response has the CREATE statements by name.
+inline constexpr Method<DefinitionListRequest, std::map<std::string, std::string>> kListDefinitions{
+    MakeUserMessageType("user.list_definitions")};
+inline constexpr Method<DefinitionChangeRequest, NoBody> kChangeDefinitions{
+    MakeUserMessageType("user.change_definitions")};
 inline constexpr Method<NoBody, AuditReport> kAudit{MakeOwnerMessageType("user.audit")};
 inline constexpr Method<std::vector<std::string>, NoBody> kPurge{MakeOwnerMessageType("user.purge")};
 inline constexpr Method<NoBody, PolicyStatus> kGetPolicyStatus{

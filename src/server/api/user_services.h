@@ -36,6 +36,10 @@ struct UserServices {
   std::function<void(const std::vector<QueryText>&)> check_pending_acceptance;
   // See ReportIndex.
   std::function<std::vector<ReleasedReport>()> list_reports;
+  // This organization's CREATE statements by name. With `allows_stale` it never waits for the log.
+  std::function<std::map<std::string, std::string>(bool allows_stale)> list_definitions;
+  // See ChangeDefinitions.
+  std::function<void(const std::string& request_id, const std::string& sql)> change_definitions;
 };
 
 }  // namespace tercet

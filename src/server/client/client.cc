@@ -297,8 +297,8 @@ std::vector<std::vector<SizeBoundInfo>> Client::DescribeSizeBounds(const std::ve
 }
 
 std::vector<std::string> Client::Revoke(const std::vector<QueryText>& queries, const std::string& recipient,
-                                        const std::vector<std::string>& ids) {
-  const CommandOrder order = state_->StartDecision(kStartRevocation, Clock::now());
+                                        const std::vector<std::string>& ids, Clock::time_point start_time) {
+  const CommandOrder order = state_->StartDecision(kStartRevocation, start_time);
   RevocationResult result = state_->CallCoordinator(kRevoke, {queries, recipient, ids, order});
   if (!result.stall_reason.empty()) {
     spdlog::warn(
@@ -310,6 +310,15 @@ std::vector<std::string> Client::Revoke(const std::vector<QueryText>& queries, c
 }
 
 std::vector<ApprovalInfo> Client::ListApprovals() { return state_->CallCoordinator(kListApprovals, nullptr); }
+
+std::map<std::string, std::string> Client::ListDefinitions(const std::string& organization,
+                                                           bool allows_stale) {
+  return state_->CallCoordinator(kListDefinitions, {organization, allows_stale});
+}
+
+void Client::ChangeDefinitions(const std::string& sql) {
+  state_->CallCompiler(kChangeDefinitions, {EncodeHex(GenerateRandomBytes(16)), sql});
+}
 
 std::vector<std::string> Client::ListMissingInputs(const BatchRequest& request) {
   return state_->CallCompiler(kListMissingInputs, request);

@@ -61,9 +61,17 @@ class Client {
   std::vector<std::vector<SizeBoundInfo>> DescribeSizeBounds(const std::vector<QueryText>& queries);
   // Withdraws the approvals for batches that are accepted later.
   // Returns the names and IDs of the queries that had none.
-  std::vector<std::string> Revoke(const std::vector<QueryText>& queries, const std::string& recipient,
-                                  const std::vector<std::string>& ids = {});
+  std::vector<std::string> Revoke(
+      const std::vector<QueryText>& queries, const std::string& recipient,
+      const std::vector<std::string>& ids = {},
+      std::chrono::steady_clock::time_point start_time = std::chrono::steady_clock::now());
   std::vector<ApprovalInfo> ListApprovals();
+  // The CREATE statements of the views and macros of `organization`, or of the default recipient, by name.
+  // With `allows_stale`, it also returns while the log is stalled.
+  std::map<std::string, std::string> ListDefinitions(const std::string& organization,
+                                                     bool allows_stale = false);
+  // Applies all CREATE and DROP statements of `sql` to this organization's views and macros, or none.
+  void ChangeDefinitions(const std::string& sql);
   // The deliveries that `request` lacks for its business date, one phrase each.
   std::vector<std::string> ListMissingInputs(const BatchRequest& request);
 

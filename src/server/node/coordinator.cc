@@ -20,6 +20,7 @@
 #include "server/coordinator/batches/batch_suspension.h"
 #include "server/coordinator/batches/party_capacity.h"
 #include "server/coordinator/batches/rerun_expiry.h"
+#include "server/coordinator/definition_change.h"
 #include "server/coordinator/diagnostics.h"
 #include "server/coordinator/late_owners/late_owner_service.h"
 #include "server/coordinator/outputs/release_history.h"
@@ -131,6 +132,7 @@ class Coordinator : public Node {
         status_service_(context_, executor_, answers_) {
     ServeCoordinators();
     ServeUsers();
+    ServeDefinitions();
     ServePolicy();
     try {
       monitor_.emplace(config,
@@ -300,6 +302,24 @@ class Coordinator : public Node {
     });
   }
 
+  void ServeDefinitions() {
+    ServeMethod(transport_, kListDefinitions, [this](const DefinitionListRequest& request) {
+      request.allows_stale ? CheckReadinessUnlessStalled() : CheckReadiness();
+      const std::string& author =
+          request.organization.empty() ? federation_.recipients.front() : request.organization;
+      // A ready coordinator has each change that it has confirmed.
+      if (author != context_.organization && (!request.allows_stale || log_.GetStallReason().empty()))
+        log_.CatchUp(kLogTimeout);
+      return ReadDefinitions(author);
+    });
+    ServeWhenReady(kChangeDefinitions,
+                   [this](const DefinitionChangeRequest& request) { ChangeDefinitions(context_, request); });
+  }
+
+  std::map<std::string, std::string> ReadDefinitions(const std::string& author) const {
+    return log_.ReadState([&](const LogState& state) { return state.GetDefinitions(author).statements; });
+  }
+
   void ServePolicy() {
     ServeWhenReady(kResolveRecipient, [this](const std::string& name) {
       CheckPendingRecipient(context_, name);
@@ -366,7 +386,16 @@ class Coordinator : public Node {
                 [this](const std::vector<QueryText>& queries) {
                   CheckPendingAcceptance(context_, queries, context_.organization);
                 },
-            .list_reports = require_readiness([this] { return report_index_.ListReports(); })};
+            .list_reports = require_readiness([this] { return report_index_.ListReports(); }),
+            .list_definitions =
+                [this](bool allows_stale) {
+                  if (!allows_stale) CheckReadiness();
+                  return ReadDefinitions(context_.organization);
+                },
+            .change_definitions =
+                require_readiness([this](const std::string& request_id, const std::string& sql) {
+                  ChangeDefinitions(context_, {request_id, sql});
+                })};
   }
 
   BatchStatus SubmitBatch(const BatchRequest& request) {

@@ -8,6 +8,7 @@
 
 #include "common/error.h"
 #include "server/sql/sql_tokens.h"
+#include "server/sql/views/definition.h"
 
 namespace tercet::postgres {
 namespace {
@@ -113,6 +114,7 @@ class StatementParser {
 }  // namespace
 
 Statement ParseStatement(std::string_view sql) {
+  if (!GetDefinitionCommand(sql).empty()) return DefinitionStatement{std::string(sql)};
   const std::vector<SqlToken> tokens = TokenizeSql(sql);
   return StatementParser(tokens).ParseLocalStatement().value_or(QueryStatement{std::string(sql)});
 }

@@ -30,12 +30,16 @@ struct AnswerStatement {
 struct StatusStatement {
   std::optional<std::string> batch_id;
 };
+// CREATE or DROP of a view or a macro.
+struct DefinitionStatement {
+  std::string sql;
+};
 // Anything else, which DuckDB parses.
 struct QueryStatement {
   std::string sql;
 };
 using Statement = std::variant<SetStatement, ShowStatement, ExplainStatement, AnswerStatement,
-                               StatusStatement, QueryStatement>;
+                               StatusStatement, DefinitionStatement, QueryStatement>;
 
 // Throws UserError if `sql` starts as one of the statements above and continues otherwise.
 Statement ParseStatement(std::string_view sql);

@@ -2,11 +2,14 @@
 
 #include <sstream>
 
+#include "common/crypto.h"
 #include "server/postgres/error.h"
 #include "server/postgres/parameter_casts.h"
 #include "server/postgres/parameter_types.h"
 #include "server/postgres/parameters.h"
+#include "server/postgres/retry_call.h"
 #include "server/postgres/system_catalog.h"
+#include "server/sql/views/expansion.h"
 
 namespace tercet::postgres {
 namespace {
@@ -15,10 +18,13 @@ RowSet MakeEmptyPlan() { return {{"QUERY PLAN"}, {kVarcharType}}; }
 
 }  // namespace
 
-std::optional<RowSet> StatementExecutor::DescribeStatement(const BoundStatement& bound) {
+std::optional<RowSet> StatementExecutor::DescribeStatement(const BoundStatement& unexpanded) {
+  const BoundStatement bound = ExpandStatement(unexpanded);
   const std::string& sql = bound.sql;
   const Statement statement = ParseStatement(sql);
-  if (std::holds_alternative<SetStatement>(statement)) return std::nullopt;
+  if (std::holds_alternative<SetStatement>(statement) ||
+      std::holds_alternative<DefinitionStatement>(statement))
+    return std::nullopt;
   if (const auto* show = std::get_if<ShowStatement>(&statement)) return Execute(*show).rows->UnpackRows();
   if (std::holds_alternative<ExplainStatement>(statement)) return MakeEmptyPlan();
   if (std::holds_alternative<StatusStatement>(statement)) return MakeEmptyQueryList();
@@ -42,9 +48,10 @@ std::optional<RowSet> StatementExecutor::DescribeStatement(const BoundStatement&
 }
 
 std::vector<SqlType> StatementExecutor::FindColumnTypes(const std::string& sql) {
-  if (!NamesFederationTable(federation_, sql)) return {};  // a local statement has a lower time limit
+  const std::string expanded = ExpandQuery(sql);
+  if (!NamesFederationTable(federation_, expanded)) return {};  // a local statement has a lower time limit
   try {
-    return DescribeFederationQuery(federation_, sql).column_types;
+    return DescribeFederationQuery(federation_, expanded).column_types;
   } catch (const UserError&) {
     return {};
   }
@@ -55,12 +62,13 @@ std::vector<ParameterType> StatementExecutor::InferParameterTypes(
   if (declared_types.empty()) return {};
   const Statement statement = ParseStatement(sql);
   const auto* explain = std::get_if<ExplainStatement>(&statement);
+  const std::string expanded = ExpandQuery(explain != nullptr ? explain->sql : sql);
   // A local statement must not wait for the log.
   const bool may_match = std::holds_alternative<QueryStatement>(statement) &&
                          std::ranges::any_of(declared_types, IsStringType) &&
-                         NamesFederationTable(federation_, sql);
+                         NamesFederationTable(federation_, expanded);
   return postgres::InferParameterTypes(
-      PrepareBinding(explain != nullptr ? explain->sql : sql), declared_types,
+      PrepareBinding(expanded), declared_types,
       may_match ? batch_runner_.ListApprovedTemplates() : std::vector<std::string>());
 }
 
@@ -68,7 +76,7 @@ std::vector<std::string> StatementExecutor::AddWideningCasts(const std::string& 
                                                              const std::vector<TypeOid>& declared_types,
                                                              const std::vector<std::string>& literals) {
   if (literals.empty()) return {};
-  return postgres::AddWideningCasts(PrepareBinding(sql), declared_types, literals);
+  return postgres::AddWideningCasts(PrepareBinding(ExpandQuery(sql)), declared_types, literals);
 }
 
 BindingInput StatementExecutor::PrepareBinding(const std::string& sql) {
@@ -79,7 +87,8 @@ BindingInput StatementExecutor::PrepareBinding(const std::string& sql) {
   return MakeBindingInput(federation_, sql);
 }
 
-StatementResult StatementExecutor::ExecuteStatement(const BoundStatement& bound) {
+StatementResult StatementExecutor::ExecuteStatement(const BoundStatement& unexpanded) {
+  const BoundStatement bound = ExpandStatement(unexpanded);
   if (std::exchange(described_sql_, "") != bound.sql) described_rows_.reset();
   if (described_rows_) return {std::exchange(described_rows_, std::nullopt)};
   return std::visit(
@@ -107,7 +116,7 @@ StatementResult StatementExecutor::Execute(const ShowStatement& statement) {
 }
 
 StatementResult StatementExecutor::Execute(const ExplainStatement& statement) {
-  const std::string text = batch_runner_.ExplainQuery(statement.sql, statement.is_json);
+  const std::string text = batch_runner_.ExplainQuery(ExpandQuery(statement.sql), statement.is_json);
   RowSet plan = MakeEmptyPlan();
   if (statement.is_json) {
     plan.rows.push_back({text});
@@ -126,6 +135,29 @@ StatementResult StatementExecutor::Execute(const AnswerStatement& statement) {
 
 StatementResult StatementExecutor::Execute(const StatusStatement& statement) {
   return {batch_runner_.ListQueries(statement.batch_id)};
+}
+
+StatementResult StatementExecutor::Execute(const DefinitionStatement& statement) {
+  const std::string request_id = EncodeHex(GenerateRandomBytes(16));
+  RetryCall(client_, "; the statement may still take effect",
+            [&] { services_.change_definitions(request_id, statement.sql); });
+  return {.command_tag = GetDefinitionCommand(statement.sql)};
+}
+
+std::string StatementExecutor::ExpandQuery(const std::string& sql) { return ExpandStatement({sql}).sql; }
+
+BoundStatement StatementExecutor::ExpandStatement(BoundStatement bound) {
+  // A statement that uses no definition must not wait for the log.
+  if (!std::holds_alternative<QueryStatement>(ParseStatement(bound.sql)) ||
+      ExpandDefinitions(bound.sql, services_.list_definitions(/*allows_stale=*/true)).used_names.empty())
+    return bound;
+  const Definitions definitions =
+      RetryCall(client_, /*advice=*/"", [&] { return services_.list_definitions(/*allows_stale=*/false); });
+  const auto expand_text = [&](std::string& sql) { sql = ExpandDefinitions(sql, definitions).sql; };
+  expand_text(bound.sql);
+  expand_text(bound.uncast_sql);
+  std::ranges::for_each(bound.untyped_texts, expand_text);
+  return bound;
 }
 
 std::optional<PackedRows> StatementExecutor::AnswerLocally(const BoundStatement& bound) {

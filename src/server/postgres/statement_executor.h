@@ -17,14 +17,15 @@ class StatementExecutor : public Executor {
  public:
   StatementExecutor(const UserServices& services, std::string user_name, Settings& settings,
                     ClientChannel& client)
-      : federation_(services.federation),
+      : services_(services),
+        federation_(services.federation),
         user_name_(std::move(user_name)),
         settings_(settings),
         client_(client),
         batch_runner_(services, settings, client),
         answer_reader_(services, client) {}
 
-  std::optional<RowSet> DescribeStatement(const BoundStatement& bound) override;
+  std::optional<RowSet> DescribeStatement(const BoundStatement& unexpanded) override;
   std::vector<SqlType> FindColumnTypes(const std::string& sql) override;
   std::vector<ParameterType> InferParameterTypes(const std::string& sql,
                                                  const std::vector<TypeOid>& declared_types) override;
@@ -32,7 +33,7 @@ class StatementExecutor : public Executor {
                                             const std::vector<TypeOid>& declared_types,
                                             const std::vector<std::string>& literals) override;
   bool TakeCancelRequest() override { return client_.TakeCancelRequest(); }
-  StatementResult ExecuteStatement(const BoundStatement& bound) override;
+  StatementResult ExecuteStatement(const BoundStatement& unexpanded) override;
 
  private:
   StatementResult Execute(const SetStatement& statement);
@@ -40,11 +41,16 @@ class StatementExecutor : public Executor {
   StatementResult Execute(const ExplainStatement& statement);
   StatementResult Execute(const AnswerStatement& statement);
   StatementResult Execute(const StatusStatement& statement);
+  StatementResult Execute(const DefinitionStatement& statement);
+  // With this organization's current views and macros. Only a QueryStatement changes.
+  std::string ExpandQuery(const std::string& sql);
+  BoundStatement ExpandStatement(BoundStatement bound);
   // std::nullopt if `bound` reads the federation's tables, or did when its batch was accepted.
   std::optional<PackedRows> AnswerLocally(const BoundStatement& bound);
   StatementResult ExecuteQuery(const BoundStatement& bound);
   BindingInput PrepareBinding(const std::string& sql);
 
+  const UserServices& services_;
   const Federation& federation_;
   const std::string user_name_;
   Settings& settings_;

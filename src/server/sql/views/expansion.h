@@ -1,0 +1,24 @@
+// Makes a query self-contained: each view that it uses becomes a CTE, and each macro call the macro's body.
+//
+// Approvals, the log and the compiler see only the result (I7). Its tokens depend only on the tokens of the
+// query and of the definitions that it uses, so its ID outlasts other changes. A release that expands a query
+// differently would end its approvals.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "server/sql/views/definition.h"
+
+namespace tercet {
+
+struct Expansion {
+  std::string sql;
+  std::set<std::string> used_names;  // also indirectly
+};
+
+// Returns `sql` unchanged if it uses no definition. Throws UserError for a cycle, an invalid call, a name
+// that the expansion would bind to something else, or a result above the limit on a query's size.
+Expansion ExpandDefinitions(const std::string& sql, const Definitions& definitions);
+
+}  // namespace tercet

@@ -1,0 +1,141 @@
+#include "server/sql/views/expansion.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "common/duckdb.h"
+#include "common/error.h"
+#include "server/sql/query_identity.h"
+#include "server/sql/template_parser.h"
+
+namespace tercet {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr const char* kTables = R"sql(
+CREATE TABLE loans AS SELECT range AS id, range * 10 AS amount, range % 3 AS currency,
+  DATE '2027-01-01' + 100 * range::INTEGER AS opened FROM range(9);
+CREATE TABLE rates AS SELECT range AS currency, range + 2 AS rate FROM range(3);
+)sql";
+constexpr const char* kStatements = R"sql(
+CREATE MACRO net(gross, fee := 1 + 1) AS gross - fee;
+CREATE MACRO doubled(a) AS 2 * net(a, fee := 0); -- a comment; with a semicolon
+CREATE MACRO is_in_year(date, year) AS extract(year FROM date) = year AND date::date > DATE '2000-01-01';
+CREATE MACRO to_euros(a, code) AS a * (SELECT rate FROM rates r WHERE r.currency = code);
+CREATE VIEW large AS SELECT * FROM loans -- a comment
+  WHERE net(amount) > 30;
+CREATE VIEW "Large Totals" (code, total) AS SELECT currency, sum(amount) FROM large GROUP BY 1;
+CREATE VIEW mixed AS WITH x AS (SELECT 1 AS n) SELECT n FROM x UNION ALL SELECT 2.5;
+CREATE MACRO large_in(code) AS TABLE SELECT id, code AS requested FROM large WHERE currency = code;
+)sql";
+
+std::string ExpandSql(const std::string& sql, const std::string& statements = kStatements) {
+  return ExpandDefinitions(sql, ApplyStatements({}, statements)).sql;
+}
+
+TEST(ExpansionTest, GivesTheRowsOfDuckDbsOwnViewsAndMacros) {
+  DuckDbConnection plain{DuckDbDatabase()};
+  DuckDbConnection reference{DuckDbDatabase()};
+  plain.Execute(kTables);
+  reference.Execute(std::string(kTables) + kStatements);
+  for (const std::string sql : {
+           "FROM large",
+           "SELECT LARGE.id, t.total FROM rates, Large JOIN \"large totals\" t ON large.currency = code",
+           "SELECT a.id FROM (large a JOIN large b ON a.id IN (b.id, 1)), mixed",
+           "SELECT id FROM loans WHERE id IN (SELECT id FROM large) UNION ALL SELECT n FROM mixed",
+           "(SELECT id FROM large) EXCEPT (SELECT 5)",
+           "WITH x AS (FROM large) SELECT count(*) FROM x, mixed",
+           "WITH RECURSIVE s(k) AS (SELECT 1 UNION ALL SELECT doubled(k) FROM s WHERE k < 9) FROM s, mixed",
+           "SELECT -net(amount + 1, fee := id - 3) * 2, doubled(doubled(net([id, 2][1]))) FROM loans",
+           "SELECT id FROM loans WHERE is_in_year(opened, 2028)",
+           "SELECT to_euros(amount, l.currency) FROM loans l",
+           "SELECT net(currency), count(*) FROM loans GROUP BY net(currency)",
+           "WITH c AS (FROM large) SELECT doubled((SELECT max(id) FROM c))",
+           "SELECT t.requested, u.id FROM large_in(1) t, large_in(net(4)) u",
+           "SELECT net.a FROM (SELECT doubled(2)) net(a)",
+           "SELECT * FROM (PIVOT large ON currency IN (0, 1) USING sum(amount) GROUP BY id)",
+       }) {
+    std::vector<SqlRow> rows = plain.QueryRows(ExpandSql(sql)).rows;
+    EXPECT_FALSE(rows.empty()) << sql;
+    EXPECT_TRUE(std::ranges::is_permutation(rows, reference.QueryRows(sql).rows)) << ExpandSql(sql);
+  }
+}
+
+TEST(ExpansionTest, KeepsTheBytesOfAQueryThatUsesNoDefinition) {
+  for (const std::string sql : {
+           "SELECT large, net, 'net(1)' AS mixed FROM loans large ORDER BY id, large; -- FROM large\n",
+           "SELECT extract(year FROM large), a IS DISTINCT FROM large FROM t JOIN u ON a IN [1, large]",
+           "WITH large(a) AS (SELECT 1) FROM large",
+           "FROM answers.large",
+           ")) AS ( 'unterminated",
+       }) {
+    EXPECT_EQ(ExpandSql(sql), sql);
+  }
+}
+
+// Approvals hold the hash of this text.
+TEST(ExpansionTest, HasAStableTextThatIgnoresLayoutAndUnusedDefinitions) {
+  const std::string sql = "SELECT net(id) FROM public.large";
+  const std::string expected = CanonicalizeSql(
+      "WITH large AS (SELECT * FROM loans WHERE ((amount) - (1 + 1)) > 30) SELECT ((id) - (1 + 1)) FROM "
+      "large");
+  EXPECT_EQ(CanonicalizeSql(ExpandSql(sql)), expected);
+  EXPECT_EQ(CanonicalizeSql(ExpandSql(sql,
+                                      "create view large as SELECT*FROM loans WHERE net (amount)>30;"
+                                      "create function net(gross,fee:=1+1) as gross/**/-fee")),
+            expected);
+}
+
+TEST(ExpansionTest, KeepsATemplateAndItsMatchWithLiterals) {
+  const auto query_template = ParseTemplate(ExpandSql("-- param $c INTEGER IN (1, 2)\nFROM large_in($c)"));
+  EXPECT_EQ(MatchTemplate(query_template.value_or(QueryTemplate()), ExpandSql("FROM large_in(2)")),
+            (QueryArguments{{"c", "2"}}));
+}
+
+TEST(ExpansionTest, RefusesInvalidCallsAndCapturedNames) {
+  for (const auto& [sql, message] : std::map<std::string, std::string>{
+           {"SELECT net()", "do not match macro net(gross, fee)"},
+           {"SELECT net(1, 2, 3)", "do not match"},
+           {"SELECT net(1, tax := 2)", "do not match"},
+           {"SELECT net(1", "syntax error"},
+           {"SELECT to_euros(amount, currency) FROM loans", "qualify its column currency"},
+           {"SELECT to_euros(amount, r.currency) FROM loans r", "both use the name r"},
+           {"WITH loans AS (SELECT 1) FROM large", "large reads loans"},
+           {"WITH rates AS (SELECT 1) SELECT to_euros(1, 1)", "to_euros reads rates"},
+       }) {
+    EXPECT_THAT([&] { ExpandSql(sql); }, ThrowsMessage<UserError>(HasSubstr(message)));
+  }
+}
+
+TEST(ExpansionTest, RefusesCyclesAndExponentialGrowth) {
+  EXPECT_THAT([] { ExpandSql("FROM a", "CREATE VIEW a AS FROM b; CREATE VIEW b AS FROM a"); },
+              ThrowsMessage<UserError>(HasSubstr("a uses b uses a")));
+  std::string statements = fmt::format("CREATE MACRO m0(x) AS x || '{}';", std::string(1000, 'a'));
+  for (int level = 1; level <= 40; ++level)
+    statements += fmt::format("CREATE MACRO m{0}(x) AS m{1}(x) || m{1}(x);", level, level - 1);
+  EXPECT_THAT([&] { ExpandSql("SELECT m40(1)", statements); },
+              ThrowsMessage<UserError>(HasSubstr("exceeds")));
+}
+
+TEST(DefinitionTest, ReplacesAndDropsOnlyOnRequest) {
+  const Definitions definitions = ApplyStatements({}, "CREATE VIEW v AS SELECT 1");
+  EXPECT_EQ(
+      ApplyStatements(definitions, "CREATE VIEW v AS SELECT 1; CREATE VIEW IF NOT EXISTS v AS SELECT 2"),
+      definitions);
+  EXPECT_EQ(ApplyStatements(definitions, "CREATE OR REPLACE VIEW V AS SELECT 2").at("v"),
+            "CREATE OR REPLACE VIEW V AS SELECT 2");
+  EXPECT_EQ(ApplyStatements(definitions, "DROP VIEW v; DROP MACRO IF EXISTS m"), Definitions());
+  for (const char* sql :
+       {"CREATE VIEW v AS SELECT 2", "DROP VIEW w", "DROP MACRO v", "DROP VIEW", "CREATE TABLE t (a INT)",
+        "CREATE VIEW w AS", "CREATE VIEW w AS SELECT 1) , x AS (SELECT 2", "CREATE VIEW w AS SELECT 'a",
+        "CREATE VIEW w AS SELECT $day", "CREATE MACRO m AS 1", "CREATE MACRO m(a INTEGER) AS a",
+        "CREATE MACRO m(a, A) AS a", "CREATE MACRO m(a,,b) AS a"}) {
+    EXPECT_THROW(ApplyStatements(definitions, sql), UserError) << sql;
+  }
+}
+
+}  // namespace
+}  // namespace tercet
