@@ -22,9 +22,9 @@ A report of 60,000 rows and four columns, two of them `DECIMAL`s, with 30 dates.
 
 | `count(*), sum(amount)` of | At first, one run | With DECIMALs parsed as HUGEINTs, three runs |
 | --- | --- | --- |
-| No date | 0.3 s | NONE s |
-| One date | 2.5 s | ONE s |
-| 30 dates | Over the limit of 60 s | ALL s |
+| No date | 0.3 s | 0.2, 0.3 and 0.9 s |
+| One date | 2.5 s | 0.5, 0.6 and 1.8 s |
+| 30 dates | Over the limit of 60 s | 6.9, 7.0 and 14.4 s |
 
 We had guessed a microsecond per value. DuckDB's cast from text to `DECIMAL(38,0)` took 15 µs of CPU time, and 0.4 µs by way of `HUGEINT`. Public tables load through the same function.
 All columns of a selected answer are still loaded, as text. DuckDB's appender and a projection are the next steps.
