@@ -134,7 +134,7 @@ json RunRequestedQuery(const json& request) {
   DuckDbConnection connection = CreateDatabase(query, request.at("answers"));
   const std::string select = fmt::format("FROM query({})", QuoteString(query.sql));
   const size_t max_row_count = kMaxResultValueCount / connection.QueryRows("DESCRIBE " + select).rows.size();
-  const RowSet rows = connection.QueryRows(fmt::format("{} LIMIT {}", select, max_row_count + 1));
+  RowSet rows = connection.QueryRows(fmt::format("{} LIMIT {}", select, max_row_count + 1));
   if (rows.rows.size() <= max_row_count) return rows;
   throw PostgresError(
       sqlstate::kLimitExceeded,

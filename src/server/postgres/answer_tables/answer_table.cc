@@ -48,9 +48,7 @@ std::optional<size_t> FindColumn(const std::vector<std::string>& names, const st
 }
 
 // A value of TypeKind::kOther is stored as its text.
-const SqlType& GetStoredType(const SqlType& type) {
-  return type.kind == TypeKind::kOther ? kVarcharType : type;
-}
+SqlType GetStoredType(const SqlType& type) { return type.kind == TypeKind::kOther ? kVarcharType : type; }
 
 // std::nullopt unless `target_type` holds the same value.
 std::optional<SqlValue> ConvertExactly(const SqlValue& value, const SqlType& type,
@@ -59,7 +57,7 @@ std::optional<SqlValue> ConvertExactly(const SqlValue& value, const SqlType& typ
   if (!IsIntegerOrDecimal(type) || !IsIntegerOrDecimal(target_type)) return std::nullopt;
   const BigInt scaled = std::get<BigInt>(value) * GetPowerOfTen(target_type.scale);
   const BigInt divisor = GetPowerOfTen(type.scale);
-  const BigInt converted = scaled / divisor;
+  BigInt converted = scaled / divisor;
   if (converted * divisor != scaled || !GetTypeRange(target_type).Contains({converted, converted}))
     return std::nullopt;
   return converted;
@@ -86,6 +84,8 @@ class TableBuilder {
     sources.reserve(types_.size());
     for (const std::string& name : report_.columns.column_names)
       sources.push_back(FindColumn(answer.column_names, name));
+    std::vector<SqlType> source_types;
+    std::ranges::transform(answer.column_types, std::back_inserter(source_types), GetStoredType);
     std::vector<SqlRow> rows;
     size_t inserted_count = 0;
     const auto flush_rows = [&] {
@@ -99,7 +99,7 @@ class TableBuilder {
       SqlRow& row = rows.emplace_back(types_.size());
       for (size_t column = 0; column < row.size(); ++column) {
         if (const std::optional<size_t> source = sources[column])
-          row[column] = ConvertValue(source_row[*source], answer.column_types[*source], answer_index, column);
+          row[column] = ConvertValue(source_row[*source], source_types[*source], answer_index, column);
       }
       if (rows.size() == kRowsPerInsertion) flush_rows();
     });
@@ -129,7 +129,7 @@ class TableBuilder {
 
  private:
   SqlValue ConvertValue(const SqlValue& value, const SqlType& type, size_t answer_index, size_t column) {
-    if (std::optional<SqlValue> converted = ConvertExactly(value, GetStoredType(type), types_[column]))
+    if (std::optional<SqlValue> converted = ConvertExactly(value, type, types_[column]))
       return std::move(*converted);
     if (!errors_[column].contains(answer_index)) {
       const DatedAnswer& answer = report_.answers.at(answer_index);

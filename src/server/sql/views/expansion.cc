@@ -138,9 +138,14 @@ class Expander {
     if (role == NameRole::kTableFunction) macro = FindDefinition(tokens[index], kTableMacro);
     if (macro == nullptr) return std::string(tokens[index].text);
     const std::string body = SubstituteArguments(*macro, ReadArguments(*macro, tokens, scope, ++index));
-    Names outer_tables = scope.outer_tables;
-    outer_tables.insert(scope.own_tables.begin(), scope.own_tables.end());
-    return fmt::format("({})", ExpandBody(*macro, body, std::move(outer_tables)));
+    // A name that the macro lacks comes from an argument, which may read the CTEs around the call.
+    Scope body_scope{.own_tables = scope.own_tables};
+    body_scope.own_tables.insert(scope.outer_tables.begin(), scope.outer_tables.end());
+    for (const Tokens part : {Tokens(macro->header), Tokens(macro->body)}) {
+      for (const SqlToken& token : part)
+        body_scope.outer_tables.insert(body_scope.own_tables.extract(GetIdentifier(token)));
+    }
+    return fmt::format("({})", ExpandBody(*macro, body, std::move(body_scope)));
   }
 
   void ResolveTable(const SqlToken& token, const Scope& scope) {
@@ -152,16 +157,16 @@ class Expander {
     }
     const Definition* view = FindDefinition(token, DefinitionKind::kView);
     if (view == nullptr || used_names_.contains(name)) return;
-    std::string sql = ExpandBody(*view, GetSourceText(view->body), query_tables_);
+    std::string sql = ExpandBody(*view, GetSourceText(view->body), {.outer_tables = query_tables_});
     views_.push_back({view, std::move(sql)});
   }
 
-  std::string ExpandBody(const Definition& definition, std::string_view body, Names outer_tables) {
+  std::string ExpandBody(const Definition& definition, std::string_view body, Scope scope) {
     const bool is_cycle = std::ranges::count(active_names_, definition.name) > 0;
     active_names_.push_back(definition.name);
     if (is_cycle)
       throw UserError(fmt::format("the definitions form a cycle: {}", fmt::join(active_names_, " uses ")));
-    std::string sql = ExpandText(body, {.outer_tables = std::move(outer_tables)});
+    std::string sql = ExpandText(body, std::move(scope));
     active_names_.pop_back();
     used_names_.insert(definition.name);
     return sql;
