@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+from collections.abc import Iterable
 from pathlib import PurePosixPath
 
 import pyarrow
@@ -57,6 +58,20 @@ def plan_read(request: Request) -> Result:
     return request.make_plan(pin, len(dataset.files))
 
 
+def read_fragment(
+    fragment: pyarrow.dataset.Fragment, table_schema: pyarrow.Schema, columns: list[str]
+) -> Iterable[pyarrow.RecordBatch]:
+    """Delta's names are case-insensitive, whereas Arrow reads a column of another letter case as NULLs."""
+    file_names = {name.lower(): name for name in fragment.physical_schema.names}
+    projection = {}
+    for name in columns:
+        file_name = name if name in fragment.physical_schema.names else file_names.get(name.lower(), name)
+        if file_name != name:
+            table_schema = table_schema.append(table_schema.field(name).with_name(file_name))
+        projection[name] = pyarrow.dataset.field(file_name)
+    yield from fragment.to_batches(schema=table_schema, columns=projection, use_threads=False)
+
+
 def read_shard(request: Request) -> Result:
     dataset, pin = open_dataset(request, int(json.loads(request.pin)[0]))
     if pin != request.pin:
@@ -68,7 +83,7 @@ def read_shard(request: Request) -> Result:
         # The worker needs Spark's marks of the legacy calendar.
         metadata = fragment.metadata.metadata or {}
         spark_metadata = {key: metadata[key] for key in metadata if key.startswith(b"org.apache.spark.")}
-        batches = fragment.to_batches(schema=dataset.schema, columns=columns, use_threads=False)
+        batches = read_fragment(fragment, dataset.schema, columns)
         writer.write_file(PurePosixPath(fragment.path).name, schema.with_metadata(spark_metadata), batches)
     if not writer.display_names:
         writer.write_file("no data files", schema, [])

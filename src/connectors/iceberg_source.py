@@ -1,17 +1,21 @@
 """A snapshot of an Iceberg table, through PyIceberg, from an SQL catalog or a metadata file."""
 
+import functools
 import json
 from pathlib import PurePosixPath
 from typing import Any
 
+import pyarrow.dataset
 import pyarrow.fs
 from pyiceberg.catalog.noop import NoopCatalog
 from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.exceptions import NoSuchTableError
 from pyiceberg.expressions import AlwaysTrue
 from pyiceberg.io.pyarrow import ArrowScan, PyArrowFileIO, schema_to_pyarrow
+from pyiceberg.schema import Schema
 from pyiceberg.serializers import FromInputFile
 from pyiceberg.table import StaticTable, Table
+from pyiceberg.transforms import IdentityTransform
 
 from connector_request import Request, Result, UserError
 from object_store import STORE_KEYS, ObjectStore
@@ -90,7 +94,20 @@ def find_snapshot_id(table: Table, version: str) -> int | None:
 
 
 def list_tasks(table: Table, snapshot_id: int | None) -> list[Any]:
-    return [] if snapshot_id is None else list(table.scan(snapshot_id=snapshot_id).plan_files())
+    try:
+        return [] if snapshot_id is None else list(table.scan(snapshot_id=snapshot_id).plan_files())
+    except ValueError as error:  # as for equality deletes
+        raise UserError(f"it is not an Iceberg table that PyIceberg can read: {error}") from error
+
+
+def add_partition_defaults(projection: Schema, table: Table, file: Any) -> Schema:
+    """A file may lack a partition column, and PyIceberg then reads NULL for a value of 0, false or ''."""
+    updates = {
+        field.source_id: {"initial_default": file.partition[index]}
+        for index, field in enumerate(table.specs()[file.spec_id].fields)
+        if isinstance(field.transform, IdentityTransform)
+    }
+    return Schema(*(field.model_copy(update=updates.get(field.field_id)) for field in projection.fields))
 
 
 def plan_read(request: Request) -> Result:
@@ -111,10 +128,16 @@ def read_shard(request: Request) -> Result:
     table_schema = table.schemas()[schema_id]
     projection = table_schema.select(*request.select_columns(field.name for field in table_schema.fields))
     schema = schema_to_pyarrow(projection, include_field_ids=False)
-    scan = ArrowScan(table.metadata, table.io, projection, AlwaysTrue())
+    # In nanoseconds, INT96 timestamps would overflow after the year 2262. PyIceberg has no such option.
+    pyarrow.dataset.ParquetFileFormat = functools.partial(
+        pyarrow.dataset.ParquetFileFormat, coerce_int96_timestamp_unit="us"
+    )
     writer = ShardWriter(request)
     tasks = list_tasks(table, snapshot_id)
     for task in request.select_shard(tasks, lambda task: (task.file.file_size_in_bytes, task.file.file_path)):
+        scan = ArrowScan(
+            table.metadata, table.io, add_partition_defaults(projection, table, task.file), AlwaysTrue()
+        )
         writer.write_file(PurePosixPath(task.file.file_path).name, schema, scan.to_record_batches([task]))
     if not writer.display_names:
         writer.write_file("no data files", schema, [])

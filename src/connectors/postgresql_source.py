@@ -12,6 +12,7 @@ HAS_VERSIONS = False
 # infinite dates and timestamps.
 NATIVE_TYPES = {"bool", "int2", "int4", "int8", "float4", "float8", "text", "varchar", "bytea"}
 BEGIN_TRANSACTION = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
+SETTINGS = ["DateStyle = ISO", "IntervalStyle = postgres", "client_encoding = UTF8", "extra_float_digits = 3"]
 
 
 def quote_string(text: str) -> str:
@@ -26,6 +27,27 @@ def format_column(name: str, type_name: str) -> str:
     return f"{value}::text AS {identifier}"
 
 
+def format_member_oids(request: Request) -> str:
+    """The table and its descendants in the transaction's snapshot. A scan also reads newer partitions."""
+    return f"""ARRAY(
+        WITH RECURSIVE members(oid) AS (
+            SELECT {quote_string(request.location)}::regclass::oid
+            UNION SELECT inhrelid FROM pg_inherits JOIN members ON inhparent = members.oid)
+        TABLE members)"""
+
+
+def query_column_types(database: Database) -> dict[str, str]:
+    """A domain is replaced by its base type."""
+    columns = database.query_table(f"""
+        WITH RECURSIVE columns(name, oid) AS (
+            SELECT attname, atttypid FROM pg_attribute
+            WHERE attrelid = {quote_string(database.request.location)}::regclass AND attnum > 0
+            UNION SELECT name, typbasetype FROM columns JOIN pg_type USING (oid))
+        SELECT name::text, typname::text FROM columns JOIN pg_type USING (oid)
+        WHERE typtype <> 'd' ORDER BY 1""")
+    return {column["name"]: column["typname"] for column in columns.to_pylist()}
+
+
 def plan_read(request: Request) -> Result:
     database = Database(request)
     relation = f"to_regclass({quote_string(request.location)})"
@@ -34,7 +56,7 @@ def plan_read(request: Request) -> Result:
     layout = database.query_row(f"""
         SELECT bool_and(relkind IN ('r', 'p')) AND has_table_privilege({relation}, 'SELECT') AS is_divisible,
             max(pg_relation_size(oid)) / current_setting('block_size')::int8 AS page_count
-        FROM pg_class WHERE oid = {relation} OR oid IN (SELECT relid FROM pg_partition_tree({relation}))""")
+        FROM pg_class WHERE oid = ANY({format_member_oids(request)})""")
     if not layout["is_divisible"]:
         return request.make_plan("", 1)
     # TRUNCATE and table rewrites ignore snapshots, so the lock precedes the snapshot.
@@ -56,7 +78,7 @@ def format_page_filter(request: Request, page_count: int) -> str:
 
 def read_shard(request: Request) -> Result:
     database = Database(request)
-    for setting in ["DateStyle = ISO", "IntervalStyle = postgres", "client_encoding = UTF8"]:
+    for setting in SETTINGS:
         database.execute_statement(f"SET {setting}")
     condition = "true"
     if request.pin:
@@ -66,9 +88,7 @@ def read_shard(request: Request) -> Result:
         database.execute_statement(f"LOCK TABLE {request.location} IN ACCESS SHARE MODE NOWAIT")
         database.execute_statement(f"SET TRANSACTION SNAPSHOT {quote_string(snapshot_id)}")
         condition = format_page_filter(request, int(page_count))
-    columns = database.query_table(f"""
-        SELECT attname::text, typname::text FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid
-        WHERE attrelid = {quote_string(request.location)}::regclass AND attnum > 0 ORDER BY attnum""")
-    types = {column["attname"]: column["typname"] for column in columns.to_pylist()}
+        condition += f" AND tableoid = ANY({format_member_oids(request)})"
+    types = query_column_types(database)
     select_list = ", ".join(format_column(name, types[name]) for name in request.select_columns(types))
     return database.export_query(f"SELECT {select_list} FROM {request.location} WHERE {condition}")

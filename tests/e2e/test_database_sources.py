@@ -116,3 +116,38 @@ def test_read_starts_again_after_a_worker_restart(bank, database):
     with bank.pause_after_plan("sales"):
         bank.tercet.run("dev", "restart", f"north/{WORKERS[0]}")
     assert bank.query_row() == TOTALS
+
+
+def test_partition_that_is_attached_during_the_read_is_invisible(bank, database):
+    database.execute("""
+        CREATE TABLE history (LIKE sales) PARTITION BY RANGE (sale_id);
+        CREATE TABLE yesterday PARTITION OF history FOR VALUES FROM (0) TO (9000);
+        INSERT INTO history TABLE sales;
+        CREATE TABLE today AS TABLE sales;
+        UPDATE today SET sale_id = sale_id + 9000""")
+    with bank.pause_after_plan("history"):
+        database.execute("ALTER TABLE history ATTACH PARTITION today DEFAULT")
+    assert bank.query_row() == TOTALS
+
+
+def test_domain_is_read_as_its_base_type(bank, database):
+    database.execute("""
+        CREATE DOMAIN bytes AS bytea;
+        CREATE DOMAIN customer_name AS bytes;
+        CREATE DOMAIN instant AS timestamptz;
+        ALTER DATABASE postgres SET timezone = 'Europe/Berlin';
+        ALTER TABLE sales ALTER "Customer" TYPE customer_name USING convert_to("Customer", 'UTF8'),
+            ALTER sold_at TYPE instant""")
+    bank.add_snapshot("sales")
+    select_list = "max(sold_at), count(*) FILTER (customer = 'Müller 0')"
+    assert bank.query_row(select_list) == "2026-01-01 00:00:00.000001,714"
+
+
+def test_source_can_append_and_replace_a_date(bank, database):
+    bank.add_snapshot("sales")
+    database.execute("UPDATE sales SET sale_id = -sale_id, amount = 1, due_date = '2026-01-02'")
+    assert "10000 rows in all" in bank.add_snapshot("sales", "--append")
+    assert "already added" in bank.add_snapshot("sales", "--append", expected_exit_code=1)
+    database.execute("DELETE FROM sales WHERE sale_id < -10")
+    bank.add_snapshot("sales", "--replace=due_date=2026-01-02")
+    assert bank.query_row() == "5010,125035.00"

@@ -9,11 +9,12 @@ from source_harness import ACCESS_KEY_ID, ENVIRONMENTS, PASSWORD, run_object_sto
 
 # The tests write with the makers' libraries, which are only in the connectors' environments.
 ROWS_PRELUDE = """
-import pyarrow
+import datetime, pyarrow
 def make_rows(first, end):
     ids = list(range(first, end))
     regions = [["EU", "US", None][index % 3] for index in ids]
-    return pyarrow.table({"sale_id": ids, "customer": ["C"] * len(ids), "region": regions, "amount": ids})
+    constants = {"customer": ["C"] * len(ids), "sold_at": [datetime.datetime(9999, 12, 31)] * len(ids)}
+    return pyarrow.table({"sale_id": ids, "region": regions, "amount": ids} | constants)
 """
 PRELUDES = {
     "storage": """
@@ -24,10 +25,27 @@ bucket = boto3.resource("s3", region_name="us-east-1", **keys).Bucket("lake")
 options = dict(storage_options=keys | dict(aws_region="us-east-1"))
 """,
     "iceberg": """
+import os, pyarrow.parquet
+from pyiceberg import manifest
 from pyiceberg.catalog.sql import SqlCatalog
 keys = {"s3.access-key-id": key_id, "s3.secret-access-key": password, "s3.endpoint": endpoint}
 keys |= {"s3.region": "us-east-1", "s3.resolve-region": "false"}
 catalog = SqlCatalog("bank", uri="sqlite:///catalog.db", warehouse="s3://lake/risk", **keys)
+def create_local_table(name, schema):
+    catalog.create_namespace_if_not_exists("local")
+    return catalog.create_table(("local", name), schema, f"file://{os.getcwd()}/{name}")
+def add_file(table, rows, content, *partition):
+    path = f"{table.location().removeprefix('file://')}/{len(table.snapshots())}.parquet"
+    pyarrow.parquet.write_table(rows, path, use_deprecated_int96_timestamps=True, store_schema=False)
+    file = manifest.DataFile.from_args(
+        content=manifest.DataFileContent[content], file_path=path, file_format=manifest.FileFormat.PARQUET,
+        partition=manifest.Record(*partition), record_count=len(rows),
+        file_size_in_bytes=os.path.getsize(path))
+    file.spec_id = table.spec().spec_id
+    if content != "DATA":  # PyIceberg has no writer of delete manifests
+        manifest.ManifestWriterV2.content = lambda self: manifest.ManifestContent.DELETES
+    with table.transaction() as transaction, transaction.update_snapshot().fast_append() as append:
+        append.append_data_file(file)
 """,
 }
 SELECT_LIST = "count(*), sum(amount), count(region)"
@@ -49,6 +67,11 @@ class Lake:
         self.environment = "iceberg" if kind == "iceberg" else "storage"
         self.bank.declare_source(self.environment, kind=kind, **{key: keys[key] for key in keys if keys[key]})
 
+    def declare_local_catalog(self):
+        self.environment = "iceberg"
+        catalog_uri = self.bank.write_credential("catalog_uri", f"sqlite:///{self.bank.directory}/catalog.db")
+        self.bank.declare_source("iceberg", kind="iceberg", catalog_name="bank", catalog_uri=catalog_uri)
+
     def run_script(self, script):
         variables = f"endpoint, key_id, password = {(self.endpoint, ACCESS_KEY_ID, PASSWORD)}"
         program = variables + ROWS_PRELUDE + PRELUDES[self.environment] + textwrap.dedent(script)
@@ -65,12 +88,14 @@ class Lake:
     def put_objects(self, rows_by_key):
         self.run_script(f"""
             for key, rows in {rows_by_key}.items():
-                bucket.put_object(Key="risk/" + key, Body="sale_id,customer,amount\\n" + rows)""")
+                body = "sale_id,customer,amount,sold_at\\n" + rows.replace("\\n", ",\\n")
+                bucket.put_object(Key="risk/" + key, Body=body)""")
 
 
 @pytest.fixture(scope="module")
 def bank(executable, tmp_path_factory):
-    with run_source_federation(executable, tmp_path_factory.mktemp("sources")) as federation:
+    directory = tmp_path_factory.mktemp("sources")
+    with run_source_federation(executable, directory, ", sold_at TIMESTAMP") as federation:
         yield federation
 
 
@@ -169,3 +194,43 @@ def test_iceberg_table_is_read_at_one_snapshot(bank, lake):
     assert "no snapshot, tag or branch 9" in bank.add_snapshot(
         location, "--source-version=9", expected_exit_code=1
     )
+
+
+def test_delta_column_may_have_another_letter_case_in_a_data_file(bank, lake):
+    """Spark matches columns in any case, and CONVERT TO DELTA keeps the files."""
+    lake.declare_source("delta", root=bank.directory)
+    lake.run_script('write_deltalake("converted", make_rows(0, 6).rename_columns({"amount": "AMOUNT"}))')
+    log_path = next((bank.directory / "converted" / "_delta_log").glob("*.json"))
+    log_path.write_text(log_path.read_text().replace("AMOUNT", "amount"))
+    bank.add_snapshot("converted")
+    assert bank.query_row(SELECT_LIST) == "6,15.00,4"
+
+
+def test_iceberg_table_that_was_migrated_from_hive_keeps_its_values(bank, lake):
+    """Its files lack the partition column, and have INT96 timestamps."""
+    lake.declare_local_catalog()
+    lake.run_script("""
+        rows = make_rows(0, 3)
+        table = create_local_table("migrated", rows.schema)
+        table.update_spec().add_identity("amount").commit()
+        with table.transaction() as transaction:
+            mapping = table.schema().name_mapping.model_dump_json()
+            transaction.set_properties({"schema.name-mapping.default": mapping})
+        for index, amount in enumerate([0, 7, None]):
+            add_file(table, rows.slice(index, 1).drop_columns("amount"), "DATA", amount)""")
+    bank.add_snapshot("local.migrated")
+    assert bank.query_row("count(amount), sum(amount), min(sold_at)") == "2,7.00,9999-12-31 00:00:00"
+
+
+def test_iceberg_position_deletes_are_applied_and_equality_deletes_refused(bank, lake):
+    lake.declare_local_catalog()
+    lake.run_script("""
+        table = create_local_table("deletes", make_rows(0, 3).schema)
+        table.append(make_rows(0, 6))
+        path = next(iter(table.scan().plan_files())).file.file_path
+        table.append(make_rows(6, 9))
+        add_file(table, pyarrow.table({"file_path": [path] * 2, "pos": [1, 5]}), "POSITION_DELETES")""")
+    bank.add_snapshot("local.deletes")
+    assert bank.query_row(SELECT_LIST) == "7,30.00,5"
+    lake.run_script('add_file(catalog.load_table("local.deletes"), make_rows(0, 3), "EQUALITY_DELETES")')
+    assert "equality deletes" in bank.add_snapshot("local.deletes", expected_exit_code=1)
