@@ -93,6 +93,14 @@ def test_invalid_change_has_no_effect(server, terms_path):
     assert server.tercet.run("views", "show").stdout == terms_path.read_text()
 
 
+def test_change_that_a_rollback_could_not_undo_is_refused(server, terms_path):
+    with psycopg.connect(server.url) as connection:
+        with pytest.raises(psycopg.errors.ActiveSqlTransaction, match="enable autocommit"):
+            connection.execute("DROP MACRO net")
+        connection.rollback()
+        assert connection.execute("SELECT net(10)::VARCHAR").fetchall() == [("8.50",)]
+
+
 def test_each_organization_has_its_own_definitions(server, terms_path):
     run_psql(server.get_url("north"), "-c", "CREATE MACRO net(gross) AS 0")
     assert run_psql(server.get_url("north"), "-c", "SELECT net(10)") == "0\n"

@@ -17,6 +17,7 @@ inline constexpr std::string_view kDataException = "22000";
 inline constexpr std::string_view kCharacterNotInRepertoire = "22021";
 inline constexpr std::string_view kInvalidParameterValue = "22023";
 inline constexpr std::string_view kInvalidTextRepresentation = "22P02";
+inline constexpr std::string_view kActiveTransaction = "25001";
 inline constexpr std::string_view kUndefinedStatement = "26000";
 inline constexpr std::string_view kInvalidAuthorization = "28000";
 inline constexpr std::string_view kUndefinedPortal = "34000";

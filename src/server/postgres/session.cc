@@ -8,6 +8,7 @@
 #include "server/postgres/error.h"
 #include "server/postgres/parameters.h"
 #include "server/postgres/statement.h"
+#include "server/sql/views/definition.h"
 
 namespace tercet::postgres {
 namespace {
@@ -413,6 +414,12 @@ StatementResult Session::RunStatement(const BoundStatement& bound) {
   const std::vector<SqlToken> tokens = TokenizeSql(bound.sql);
   const std::span<const SqlToken> statement = SplitStatements(tokens).at(0);
   if (IsSessionStatement(statement)) return {.command_tag = RunSessionStatement(statement)};
+  if (is_in_transaction_ && !GetDefinitionCommand(bound.sql).empty()) {
+    throw PostgresError(sqlstate::kActiveTransaction,
+                        fmt::format("{} cannot run inside a transaction block, since ROLLBACK would not undo "
+                                    "it; enable autocommit, or use `tercet views apply`",
+                                    GetDefinitionCommand(bound.sql)));
+  }
   return executor_.ExecuteStatement(bound);
 }
 
