@@ -12,7 +12,7 @@ CPP_FILES = $(shell find src tests benchmarks -name '*.cc' -o -name '*.h')
 # A regular expression: `make tidy TIDY_FILES=src/net/` runs clang-tidy on that directory only.
 TIDY_FILES ?= .
 
-.PHONY: build test demo package lint check-format check-python tidy format sanitize environment connectors clean
+.PHONY: build test demo credit-register package lint check-format check-python tidy format sanitize environment connectors clean
 .NOTPARALLEL:
 
 build: build/release/build.ninja
@@ -25,6 +25,9 @@ test: build/release/build.ninja connectors
 
 demo: build
 	$(BIN)/python benchmarks/nightly.py --rows 240000 --output-directory build/demo
+
+credit-register: build build/connectors/adbc/environment.yml
+	$(BIN)/python examples/credit_register/run_register.py
 
 package: build
 	$(BIN)/cpack --config build/release/CPackConfig.cmake -B build/package
