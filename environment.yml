@@ -34,6 +34,7 @@ dependencies:
   - pytest=9.1
   - pytest-xdist=3.8
   - postgresql=18
+  - traefik=3.7
   - minio-server=2025.01.20.14.49.07
   - psycopg=3.3
   - sqlalchemy=2.1

@@ -74,8 +74,8 @@ void RetireCertificate(Organization& organization, const std::string& certificat
 }
 
 Organization ReadOrganizationKeys(const TomlEntry& entry, const std::filesystem::path& directory) {
-  entry.CheckKeys({"address", "standby_address", "ca_certificate", "retired_ca_certificates",
-                   "previous_ca_certificates", "revoked_certificates"});
+  entry.CheckKeys({"address", "standby_address", "gateway_address", "ca_certificate",
+                   "retired_ca_certificates", "previous_ca_certificates", "revoked_certificates"});
   Organization organization{.name = entry.GetName()};
   if (const auto member = entry.FindMember("revoked_certificates")) {
     for (const TomlEntry& element : member->GetElements())
@@ -88,6 +88,11 @@ Organization ReadOrganizationKeys(const TomlEntry& entry, const std::filesystem:
     if (organization.coordinator_address.empty() ||
         organization.standby_address == organization.coordinator_address)
       member->Fail("expected another `address` in the same section");
+  }
+  if (const auto member = entry.FindMember("gateway_address")) {
+    organization.gateway_address =
+        member->GetString() == kNoGateway ? member->GetString() : ReadAddress(*member);
+    if (organization.coordinator_address.empty()) member->Fail("expected `address` in the same section");
   }
   if (const auto member = entry.FindMember("ca_certificate")) {
     organization.ca_certificate = ReadCertificate(*member, directory);
@@ -314,7 +319,10 @@ Organization MergeOrganizations(Organization preferred, const Organization& othe
       other.former_addresses.contains(preferred.coordinator_address)) {
     preferred.coordinator_address = other.coordinator_address;
     preferred.standby_address.clear();
+    preferred.gateway_address.clear();
   }
+  if (preferred.gateway_address.empty() && preferred.coordinator_address == other.coordinator_address)
+    preferred.gateway_address = other.gateway_address;
   if (preferred.standby_address.empty() && preferred.coordinator_address == other.coordinator_address)
     preferred.standby_address = other.standby_address;
   for (const std::string& certificate : other.retired_ca_certificates)

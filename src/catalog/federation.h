@@ -14,6 +14,9 @@
 
 namespace tercet {
 
+// The value of Organization::gateway_address that overrides an earlier gateway.
+inline constexpr std::string_view kNoGateway = "none";
+
 struct Organization {
   std::string name;
   std::string coordinator_address;  // "host:port"; empty until deployed
@@ -23,6 +26,7 @@ struct Organization {
   std::set<std::string> revoked_certificates;  // the SHA-256 of each, in hexadecimal
   std::set<std::string> former_addresses;      // that it had before it left and joined again; only in the log
   std::string standby_address;                 // of its standby coordinator; empty if it has none
+  std::string gateway_address;  // through which others dial its nodes (net/gateway.h); optional
 
   bool operator==(const Organization&) const = default;
 };

@@ -6,10 +6,13 @@
 #include <set>
 
 #include "cli/commands.h"
+#include "cli/external_authority.h"
+#include "cli/init_policy_files.h"
 #include "cli/organization_directory.h"
 #include "common/error.h"
 #include "common/files.h"
 #include "net/address.h"
+#include "net/gateway.h"
 
 namespace tercet {
 namespace {
@@ -22,22 +25,9 @@ constexpr uint16_t kWebPortOffset = 2000;
 constexpr uint16_t kMetricsPortOffset = 3000;
 constexpr uint16_t kVoterPortOffset = 4000;
 
-struct InitOptions {
-  std::string organization;
-  fs::path directory;
-  fs::path federation_file;
-  std::string coordinator_address;
-  std::string standby_address;
-  std::vector<std::string> worker_addresses;
-  std::vector<std::string> analysts;
-  std::vector<std::string> loaders;
-  std::set<std::string> revoked_names;
-  bool renews_certificates = false;
-  fs::path policy_file;
-  std::optional<uint16_t> postgres_port;
-  std::optional<uint16_t> web_port;
-  std::string metrics_host = "127.0.0.1";
-};
+bool HasGateway(const InitOptions& options) {
+  return !options.gateway_address.empty() && options.gateway_address != kNoGateway;
+}
 
 std::map<std::string, Role> ListFurtherUsers(const InitOptions& options) {
   std::map<std::string, Role> users;
@@ -70,6 +60,8 @@ void ValidateOptions(const InitOptions& options) {
     throw UserError("two nodes have the same address");
   if (!options.standby_address.empty() && ListFurtherUsers(options).contains(std::string(kStandbyName)))
     throw UserError("with --standby, no user can have the name 'standby'");
+  if (HasGateway(options) && !addresses.insert(options.gateway_address).second)
+    throw UserError(fmt::format("--gateway {} is the address of a node", options.gateway_address));
   for (const std::string& address : addresses) {
     if (ParseAddress(address).port == 0)
       throw UserError(fmt::format("the address {} needs a fixed port", address));
@@ -99,6 +91,8 @@ void ValidateExistingFiles(const InitOptions& options) {
   const auto check_credentials = [&](Role role, const std::string& name) {
     if (!options.revoked_names.contains(name))
       CheckExistingCredentials(options.directory, {options.organization, role, name});
+    if (!options.ca_certificate_file.empty())
+      LoadRequestedCredentials(options.directory, {options.organization, role, name});
   };
   const auto check_node = [&](Role role, const std::string& name, const std::string& address) {
     check_credentials(role, name);
@@ -178,6 +172,29 @@ NodeConfig MakeNodeConfig(const InitOptions& options, Role role, const std::stri
   return config;
 }
 
+void UpdateCredentials(const InitOptions& options, const OrganizationDirectory& directory, Role role,
+                       const std::string& name) {
+  if (const auto request_path = directory.UpdateCredentials(role, name, options.renews_certificates)) {
+    std::cerr << fmt::format(
+        "pending: have the CA sign {}, save the certificate as {}, and repeat this command\n",
+        request_path->string(), fs::path(*request_path).replace_extension("crt").string());
+  }
+}
+
+void WriteGatewayFiles(const InitOptions& options) {
+  constexpr std::string_view kRoutesFileName = "routes.toml";
+  std::map<std::string, std::string> node_addresses;
+  for (const std::string& name : ListNodeNames(options.directory))
+    node_addresses[name] = LoadNodeConfig(GetConfigPath(options.directory, name)).advertised_address;
+  const fs::path directory = options.directory / "gateway";
+  WriteFileAtomically(directory / kRoutesFileName, FormatGatewayRoutes(node_addresses));
+  if (const fs::path path = directory / "traefik.toml"; !fs::exists(path))
+    WriteFileAtomically(path,
+                        FormatGatewayConfig(ChooseListenAddress(options.gateway_address), kRoutesFileName));
+  std::cerr << fmt::format("on {}: cd {} && traefik --configFile=traefik.toml\n",
+                           ParseAddress(options.gateway_address).host, directory.string());
+}
+
 // Keeps an existing configuration, which the operator may have edited.
 void AddNode(const InitOptions& options, const OrganizationDirectory& directory, Role role,
              const std::string& name, const std::string& address) {
@@ -186,8 +203,7 @@ void AddNode(const InitOptions& options, const OrganizationDirectory& directory,
   if (const std::vector<std::string> voter_addresses = ListVoterAddresses(options, name);
       !voter_addresses.empty() && LoadNodeConfig(path).voter_addresses.empty())
     AppendVoterAddresses(voter_addresses, path);
-  directory.RemoveCredentialsToRenew(name, options.renews_certificates);
-  directory.IssueMissingCredentials(role, name);
+  UpdateCredentials(options, directory, role, name);
   std::cerr << fmt::format("on {}: tercet node --config {}\n", ParseAddress(address).host, path.string());
 }
 
@@ -195,144 +211,10 @@ void AddUser(const InitOptions& options, const OrganizationDirectory& directory,
              const std::string& name) {
   const fs::path path = GetConfigPath(options.directory, name);
   if (!fs::exists(path)) directory.WriteUser(role, name);
-  directory.RemoveCredentialsToRenew(name, options.renews_certificates);
-  directory.IssueMissingCredentials(role, name);
+  UpdateCredentials(options, directory, role, name);
   std::cerr << fmt::format("as {}: export TERCET_CONFIG={}\n", GetRoleName(role), path.string());
   if (const auto url = FormatPostgresUrl(options.directory, name))
     std::cerr << fmt::format("  or: psql '{}'\n", *url);
-}
-
-std::optional<Federation> LoadPolicy(const InitOptions& options) {
-  if (options.policy_file.empty()) return std::nullopt;
-  Federation federation = LoadFederation(options.policy_file);
-  if (!federation.organizations.contains(options.organization)) {
-    throw UserError(fmt::format("invalid --organization '{0}': {1} has no [organizations.{0}]",
-                                options.organization, options.policy_file.string()));
-  }
-  // The copy would fix the member files' present content in its own sections.
-  if (std::error_code error;
-      fs::equivalent(fs::absolute(options.policy_file).parent_path(), options.directory, error)) {
-    throw UserError(
-        fmt::format("invalid --policy: keep the original outside {}", options.directory.string()));
-  }
-  return federation;
-}
-
-bool HasStartedCoordinator(const InitOptions& options) {
-  const fs::path path = GetConfigPath(options.directory, kCoordinatorName);
-  std::error_code error;
-  return fs::exists(path) && fs::exists(LoadNodeConfig(path).state_directory, error);
-}
-
-// The file only bootstraps the nodes, which then take their policy from the log. Before that, a repeated
-// command must not undo what the operator has edited, so only a policy that no earlier command copied
-// replaces another one. Retired CAs and revocations always stay.
-void CopyPolicy(Federation policy, const InitOptions& options) {
-  const fs::path& directory = options.directory;
-  const fs::path path = directory / kFederationFileName;
-  const fs::path marker = directory / "copied_policies" / policy.policy_hash;
-  std::string addresses;  // the hash omits them
-  for (const auto& [name, organization] : policy.organizations)
-    addresses += organization.coordinator_address + '\n';
-  const fs::path earlier_release_marker = marker.parent_path() / "earlier_release";
-  if (!fs::exists(marker.parent_path()) && fs::exists(path)) WriteFileAtomically(earlier_release_marker, "");
-  // No earlier release wrote the file of a former member, so none has copied the policy beside it.
-  const bool is_return =
-      fs::exists(GetFormerMemberFilePath(options.policy_file.parent_path(), options.organization));
-  const bool has_unknown_copies = fs::exists(earlier_release_marker) && !is_return;
-  // The marker holds each list of addresses that was copied. An earlier release wrote no markers.
-  const std::string separator = "--\n";
-  const std::string copied_lists = fs::exists(marker) ? ReadFile(marker) + separator : "";
-  const bool is_listed =
-      (separator + copied_lists).find(separator + addresses + separator) != std::string::npos;
-  const bool is_repeated = is_listed || has_unknown_copies;
-  bool needs_write = true;
-  if (fs::exists(path)) {
-    const Federation existing = LoadFederation(path);
-    needs_write = existing.policy_hash != policy.policy_hash;
-    // A change of keys shows that the nodes have started, also on other machines.
-    const bool has_started =
-        HasStartedCoordinator(options) || options.renews_certificates || !options.revoked_names.empty();
-    if (needs_write && (fs::exists(marker) || has_unknown_copies || (has_started && !is_return))) {
-      std::cerr << fmt::format(
-          "warning: kept {}, whose policy differs from --policy; propose a change with `tercet policy "
-          "accept`, or delete the file first\n",
-          path.string());
-      return;
-    }
-    if (needs_write) {
-      std::cerr << fmt::format(
-          "warning: replaced the policy in {}; from their next start, the nodes wait until the log adopts "
-          "it\n",
-          path.string());
-    }
-    for (auto& [name, organization] : policy.organizations) {
-      const auto known = existing.organizations.find(name);
-      if (known == existing.organizations.end()) continue;
-      const Organization member = LoadMemberFile(directory, name);
-      const std::string& address = organization.coordinator_address;
-      if (const std::string& known_address = known->second.coordinator_address;
-          is_repeated && !address.empty() && !known_address.empty() && address != known_address) {
-        std::cerr << fmt::format(
-            "warning: kept the address {} of {}, although --policy has {}; to change it, edit {}\n",
-            known_address, name, address, path.string());
-      }
-      // In the existing order, so that equal lists compare equal.
-      organization.retired_ca_certificates =
-          MergeOrganizations(known->second, organization).retired_ca_certificates;
-      organization = is_repeated ? MergeOrganizations(known->second, organization)
-                                 : MergeOrganizations(organization, known->second);
-      needs_write |= organization != known->second;
-      // A copy of the member file's values would take precedence over its next version.
-      if (organization.coordinator_address == member.coordinator_address) {
-        organization.coordinator_address.clear();
-        organization.standby_address.clear();
-      }
-      if (organization.ca_certificate == member.ca_certificate) organization.ca_certificate.clear();
-    }
-  }
-  if (needs_write) WriteFederationFile(policy, directory);
-  if (!is_listed) WriteFileAtomically(marker, copied_lists + addresses);
-}
-
-// The federation files outside --directory that the nodes read.
-std::set<fs::path> ListExternalFederationFiles(const InitOptions& options) {
-  std::set<fs::path> paths;
-  for (size_t index = 0; index <= options.worker_addresses.size(); ++index) {
-    const std::string name = index == 0 ? std::string(kCoordinatorName) : GetWorkerName(index - 1);
-    const fs::path path =
-        fs::absolute(LoadNodeConfig(GetConfigPath(options.directory, name)).federation_file);
-    if (std::error_code error; !fs::equivalent(path.parent_path(), options.directory, error))
-      paths.insert(path);
-  }
-  return paths;
-}
-
-// A node reads its own organization's revocations from the member file beside its federation file. Only
-// revocations are installed there: a new CA or address must wait for the other organizations.
-void UpdateExternalMemberFile(const InitOptions& options, const fs::path& federation_file,
-                              const std::string& member_lines) {
-  const fs::path path = GetMemberFilePath(federation_file.parent_path(), options.organization);
-  std::string cause;
-  try {
-    const Organization member = LoadMemberFile(options.directory, options.organization);
-    const Organization installed = LoadMemberFile(federation_file.parent_path(), options.organization);
-    if (installed == member) return;
-    if (!member.revoked_certificates.empty() && fs::exists(federation_file) &&
-        MergeOrganizations(installed, member) == member) {
-      WriteFileAtomically(path, member_lines);
-      std::cerr << fmt::format("Updated {}; copy it to the other machines of {}\n", path.string(),
-                               options.organization);
-      return;
-    }
-  } catch (const std::runtime_error& error) {
-    cause = fmt::format(" ({})", error.what());
-  }
-  std::cerr << fmt::format(
-      "warning: the nodes take the CA and the revocations of {} from {}, which was not updated{}; copy {} "
-      "there on every machine\n",
-      options.organization, path.string(), cause,
-      GetMemberFilePath(options.directory, options.organization).string());
 }
 
 // Validates everything before the first write, so that a refused command changes nothing.
@@ -340,15 +222,21 @@ void InitializeOrganization(InitOptions options) {
   ValidateOptions(options);
   if (options.directory.empty()) options.directory = options.organization;
   const std::optional<Federation> policy = LoadPolicy(options);
+  const std::string external_authority =
+      options.ca_certificate_file.empty()
+          ? ""
+          : ReadExternalAuthority(options.ca_certificate_file, options.directory);
   ValidateExistingFiles(options);
+  if (options.gateway_address.empty())
+    options.gateway_address = LoadMemberFile(options.directory, options.organization).gateway_address;
   const fs::path federation_file =
       options.federation_file.empty() ? fs::path(kFederationFileName) : fs::absolute(options.federation_file);
   const OrganizationDirectory directory(options.directory, options.organization, options.coordinator_address,
-                                        federation_file, options.standby_address);
+                                        federation_file, options.standby_address, external_authority);
   if (policy) CopyPolicy(*policy, options);
   for (const std::string& name : options.revoked_names) directory.RevokeCredentials(name);
-  const std::string member_lines =
-      directory.WriteMemberFile({options.revoked_names.begin(), options.revoked_names.end()});
+  const std::string member_lines = directory.WriteMemberFile(
+      {options.revoked_names.begin(), options.revoked_names.end()}, options.gateway_address);
   AddNode(options, directory, Role::kCoordinator, std::string(kCoordinatorName), options.coordinator_address);
   if (!options.standby_address.empty())
     AddNode(options, directory, Role::kCoordinator, std::string(kStandbyName), options.standby_address);
@@ -357,6 +245,7 @@ void InitializeOrganization(InitOptions options) {
   }
   AddUser(options, directory, Role::kOwner, std::string(kOwnerUserName));
   for (const auto& [name, role] : ListFurtherUsers(options)) AddUser(options, directory, role, name);
+  if (HasGateway(options)) WriteGatewayFiles(options);
   for (const fs::path& path : ListExternalFederationFiles(options))
     UpdateExternalMemberFile(options, path, member_lines);
   const fs::path members_directory = (options.directory / federation_file).parent_path() / "members";
@@ -384,6 +273,13 @@ void AddInitCommand(CLI::App& app) {
   command->add_option("--worker", options->worker_addresses, "HOST:PORT of each worker")
       ->required()
       ->delimiter(',');
+  command->add_option("--gateway", options->gateway_address,
+                      "HOST:PORT of a TLS-passthrough proxy through which other organizations reach all "
+                      "nodes; none: remove it");
+  command
+      ->add_option("--ca-certificate", options->ca_certificate_file,
+                   "The organization's own issuing CA, which signs the requests that this command writes")
+      ->type_name("FILE");
   command->add_option("--analyst", options->analysts, "Names of users who may only submit and fetch")
       ->delimiter(',');
   command->add_option("--loader", options->loaders, "Names of users who may only add and drop snapshots")

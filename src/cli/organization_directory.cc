@@ -7,6 +7,7 @@
 #include <regex>
 #include <sstream>
 
+#include "cli/external_authority.h"
 #include "common/error.h"
 #include "common/files.h"
 #include "net/address.h"
@@ -38,6 +39,7 @@ toml::table FormatSection(const Organization& organization) {
   };
   if (!organization.coordinator_address.empty()) section.insert("address", organization.coordinator_address);
   if (!organization.standby_address.empty()) section.insert("standby_address", organization.standby_address);
+  if (!organization.gateway_address.empty()) section.insert("gateway_address", organization.gateway_address);
   if (!organization.ca_certificate.empty()) section.insert("ca_certificate", organization.ca_certificate);
   add_list("retired_ca_certificates", organization.retired_ca_certificates);
   add_list("revoked_certificates", organization.revoked_certificates);
@@ -157,14 +159,23 @@ void CheckRevocable(const fs::path& directory, const std::string& name) {
 
 OrganizationDirectory::OrganizationDirectory(fs::path directory, std::string organization,
                                              std::string coordinator_address, fs::path federation_file,
-                                             std::string standby_address)
+                                             std::string standby_address,
+                                             const std::string& external_authority)
     : directory_(std::move(directory)),
       organization_(std::move(organization)),
       coordinator_address_(std::move(coordinator_address)),
       federation_file_(std::move(federation_file)),
       standby_address_(std::move(standby_address)) {
   const CredentialFiles files = GetCredentialFiles(directory_, "ca");
+  if (!external_authority.empty()) {
+    WriteFileAtomically(files.certificate, external_authority);
+    authority_.certificate = ExtractFirstCertificate(external_authority);
+    return;
+  }
   if (!fs::exists(files.certificate)) SaveCredentials(CreateCertificateAuthority(organization_), files);
+  if (!fs::exists(files.private_key) && !IsGeneratedAuthority(ReadFile(files.certificate)))
+    throw UserError(
+        fmt::format("{} is an external CA; repeat its --ca-certificate", files.certificate.string()));
   authority_ = LoadCredentials(files);
   if (const std::string owner = GetCertificateOrganization(authority_.certificate); owner != organization_) {
     throw UserError(
@@ -192,23 +203,46 @@ void OrganizationDirectory::WriteUser(Role role, const std::string& name) const 
 CredentialFiles OrganizationDirectory::IssueMissingCredentials(Role role, const std::string& name) const {
   const CredentialFiles files = GetCredentialFiles(directory_, name);
   if (!fs::exists(files.certificate)) {
-    const std::string& address = name == kStandbyName ? standby_address_ : coordinator_address_;
-    const std::string host = role == Role::kCoordinator ? ParseAddress(address).host : "";
-    SaveCredentials(IssueCredentials(authority_, role, name, host), files);
+    if (HasExternalAuthority()) return GetCredentialFiles("", name);
+    SaveCredentials(IssueCredentials(authority_, role, name, GetCertifiedHost(role, name)), files);
   }
   CheckExistingCredentials(directory_, {organization_, role, name});
   if (std::set<std::string> fingerprints = ReadIssuedFingerprints(directory_, name);
       fingerprints.insert(ComputeCertificateFingerprint(ReadFile(files.certificate))).second)
     WriteFileAtomically(GetIssuedListPath(directory_, name),
                         fmt::format("{}\n", fmt::join(fingerprints, "\n")));
-  return {.certificate = files.certificate.filename(), .private_key = files.private_key.filename()};
+  return GetCredentialFiles("", name);
 }
 
-void OrganizationDirectory::RemoveCredentialsToRenew(const std::string& name, bool is_forced) const {
+std::string OrganizationDirectory::GetCertifiedHost(Role role, const std::string& name) const {
+  if (role != Role::kCoordinator) return "";
+  return ParseAddress(name == kStandbyName ? standby_address_ : coordinator_address_).host;
+}
+
+std::optional<fs::path> OrganizationDirectory::UpdateCredentials(Role role, const std::string& name,
+                                                                 bool is_forced) const {
+  const CredentialFiles files = GetCredentialFiles(directory_, name);
+  const Peer peer{organization_, role, name};
+  const bool is_due =
+      is_forced || !fs::exists(files.certificate) || IsRenewalDue(ReadFile(files.certificate));
+  std::optional<fs::path> request_path;
+  if (!HasExternalAuthority()) {
+    if (is_due) RetireCertificate(name);
+  } else if (const auto credentials = LoadRequestedCredentials(directory_, peer)) {
+    RetireCertificate(name);
+    SaveCredentials(*credentials, files);
+    RemoveRequest(directory_, name);
+  } else if (is_due) {
+    request_path = WriteMissingRequest(directory_, peer, GetCertifiedHost(role, name));
+  }
+  IssueMissingCredentials(role, name);
+  return request_path;
+}
+
+void OrganizationDirectory::RetireCertificate(const std::string& name) const {
   const CredentialFiles files = GetCredentialFiles(directory_, name);
   if (!fs::exists(files.certificate)) return;
   const std::string certificate = ReadFile(files.certificate);
-  if (!is_forced && !IsRenewalDue(certificate)) return;
   WriteFileAtomically(directory_ / "renewed" / name / (ComputeCertificateFingerprint(certificate) + ".crt"),
                       certificate);
   fs::remove(files.certificate);
@@ -227,10 +261,12 @@ void OrganizationDirectory::RevokeCredentials(const std::string& name) const {
   fs::remove(files.private_key);
 }
 
-std::string OrganizationDirectory::WriteMemberFile(const std::set<std::string>& revoked_names) const {
+std::string OrganizationDirectory::WriteMemberFile(const std::set<std::string>& revoked_names,
+                                                   const std::string& gateway_address) const {
   std::string text = fmt::format("[organizations.{}]\naddress = \"{}\"\nca_certificate = \"\"\"\n{}\"\"\"\n",
                                  organization_, coordinator_address_, authority_.certificate);
   if (!standby_address_.empty()) text += fmt::format("standby_address = \"{}\"\n", standby_address_);
+  if (!gateway_address.empty()) text += fmt::format("gateway_address = \"{}\"\n", gateway_address);
   Organization history{.ca_certificate = authority_.certificate};
   AddFormerCertificates(history, LoadMemberFile(directory_, organization_));
   for (const std::string& name : revoked_names)

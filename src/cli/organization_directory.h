@@ -1,6 +1,6 @@
 // The directory that `tercet init` and `tercet dev` create for an organization:
 //
-//   ca.crt, ca.key                  the certificate authority
+//   ca.crt, ca.key                  the certificate authority; an external one has no key here
 //   NAME.toml, NAME.crt, NAME.key   a node or a user
 //   federation.toml, schema.sql     a copy of the agreed policy
 //   copied_policies/HASH            the addresses with which `tercet init` has copied that policy
@@ -8,6 +8,8 @@
 //   revoked/FINGERPRINT.crt         a revoked certificate
 //   renewed/NAME/FINGERPRINT.crt    an earlier certificate, which a revocation of NAME includes
 //   issued/NAME.txt                 the fingerprints of all its certificates, whose files may be moved away
+//   requests/                       see cli/external_authority.h
+//   gateway/                        the configuration of the gateway
 //   state/NAME/                     a node's state
 //
 // The configurations use relative paths, so the files NAME.* can be copied to another machine.
@@ -58,10 +60,10 @@ void CheckRevocable(const std::filesystem::path& directory, const std::string& n
 class OrganizationDirectory {
  public:
   // Creates `directory` and the CA unless they exist. `federation_file` is absolute or relative to
-  // `directory`.
+  // `directory`. `external_authority`, unless empty, is the result of ReadExternalAuthority.
   OrganizationDirectory(std::filesystem::path directory, std::string organization,
                         std::string coordinator_address, std::filesystem::path federation_file,
-                        std::string standby_address = "");
+                        std::string standby_address = "", const std::string& external_authority = "");
 
   const std::string& GetCaCertificate() const { return authority_.certificate; }
 
@@ -69,17 +71,26 @@ class OrganizationDirectory {
   // coordinator's address and the paths of `config`.
   void WriteNode(NodeConfig config) const;
   void WriteUser(Role role, const std::string& name) const;
-  // Returns paths relative to the directory.
-  CredentialFiles IssueMissingCredentials(Role role, const std::string& name) const;
-  // Deletes the credentials of `name` if `is_forced` or IsRenewalDue, so that new ones are issued.
-  void RemoveCredentialsToRenew(const std::string& name, bool is_forced) const;
+  // Gives `name` new credentials if it has none, or `is_forced` or IsRenewalDue. With an external CA,
+  // installs a saved certificate, or else returns the path of the request for one.
+  std::optional<std::filesystem::path> UpdateCredentials(Role role, const std::string& name,
+                                                         bool is_forced) const;
   // Moves the certificate to revoked/, and deletes its key. `name` must have passed CheckRevocable.
   void RevokeCredentials(const std::string& name) const;
   // Writes this organization's member file, and returns its content. It retires the CAs and keeps the
   // revocations of the previous one, and revokes every certificate that was issued to `revoked_names`.
-  std::string WriteMemberFile(const std::set<std::string>& revoked_names) const;
+  std::string WriteMemberFile(const std::set<std::string>& revoked_names,
+                              const std::string& gateway_address = "") const;
 
  private:
+  // Returns paths relative to the directory. An external CA's certificate may still be missing afterwards.
+  CredentialFiles IssueMissingCredentials(Role role, const std::string& name) const;
+  // Moves the certificate, if any, to renewed/.
+  void RetireCertificate(const std::string& name) const;
+  // The alternative name in a certificate, or empty.
+  std::string GetCertifiedHost(Role role, const std::string& name) const;
+  bool HasExternalAuthority() const { return authority_.private_key.empty(); }
+
   std::filesystem::path directory_;
   std::string organization_;
   std::string coordinator_address_;

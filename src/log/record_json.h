@@ -68,7 +68,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Suspension, awaited_organization, is_probe)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SuspensionRecord, suspensions)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DefinitionRecord, request_id, statements, base_index)
 
-// The last two keys are omitted if empty, since the ID of a policy change covers this text.
+// The last three keys are omitted if empty, since the ID of a policy change covers this text.
 inline void to_json(nlohmann::json& json, const Organization& organization) {
   json = {{"name", organization.name},
           {"coordinator_address", organization.coordinator_address},
@@ -77,6 +77,7 @@ inline void to_json(nlohmann::json& json, const Organization& organization) {
           {"revoked_certificates", organization.revoked_certificates}};
   if (!organization.former_addresses.empty()) json["former_addresses"] = organization.former_addresses;
   if (!organization.standby_address.empty()) json["standby_address"] = organization.standby_address;
+  if (!organization.gateway_address.empty()) json["gateway_address"] = organization.gateway_address;
 }
 inline void from_json(const nlohmann::json& json, Organization& organization) {
   organization = {json.at("name"),
@@ -85,7 +86,8 @@ inline void from_json(const nlohmann::json& json, Organization& organization) {
                   json.at("retired_ca_certificates"),
                   json.at("revoked_certificates"),
                   json.value("former_addresses", std::set<std::string>()),
-                  json.value("standby_address", "")};
+                  json.value("standby_address", ""),
+                  json.value("gateway_address", "")};
 }
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PolicyDocument, policy_hash, policy_text, schema_sql, organizations)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PolicyRecord, change_id, previous_hash, document, voters,

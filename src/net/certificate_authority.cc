@@ -14,6 +14,7 @@ namespace {
 constexpr int kValidityDays = 3650;
 constexpr int kAuthorityValidityDays = 3 * kValidityDays;  // outlasts two renewals of the certificates
 constexpr int kClockSkewDays = 1;
+constexpr std::string_view kAuthorityCommonName = "Tercet CA";
 
 KeyPtr GenerateKey() {
   KeyPtr key(EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"));
@@ -52,6 +53,33 @@ void AddHostName(X509& certificate, const std::string& host) {
   AddExtension(certificate, NID_subject_alt_name, ((ip_address ? "IP:" : "DNS:") + host).c_str());
 }
 
+// Unsigned.
+CertificatePtr CreateMemberCertificate(EVP_PKEY& key, const Peer& peer, const std::string& host) {
+  CertificatePtr certificate = CreateUnsignedCertificate(key);
+  AddSubjectAttribute(*certificate, NID_organizationName, peer.organization);
+  AddSubjectAttribute(*certificate, NID_organizationalUnitName, GetRoleName(peer.role));
+  AddSubjectAttribute(*certificate, NID_commonName, peer.name);
+  AddExtension(*certificate, NID_basic_constraints, "critical,CA:FALSE");
+  AddExtension(*certificate, NID_key_usage, "critical,digitalSignature");
+  if (!host.empty()) AddHostName(*certificate, host);
+  return certificate;
+}
+
+void VerifyForPurpose(X509& certificate, X509& issuer, int purpose) {
+  const OpenSslPtr<X509_STORE, X509_STORE_free> store(X509_STORE_new());
+  const OpenSslPtr<X509_STORE_CTX, X509_STORE_CTX_free> context(X509_STORE_CTX_new());
+  CheckOpenSsl(store && context && X509_STORE_add_cert(store.get(), &issuer) &&
+                   X509_STORE_set_flags(store.get(), X509_V_FLAG_PARTIAL_CHAIN) &&
+                   X509_STORE_CTX_init(context.get(), store.get(), &certificate, nullptr) &&
+                   X509_STORE_CTX_set_purpose(context.get(), purpose),
+               "preparing the verification of a certificate");
+  if (X509_verify_cert(context.get()) == 1) return;
+  ERR_clear_error();
+  throw UserError(fmt::format("it is no valid TLS {} certificate of the CA: {}",
+                              purpose == X509_PURPOSE_SSL_CLIENT ? "client" : "server",
+                              X509_verify_cert_error_string(X509_STORE_CTX_get_error(context.get()))));
+}
+
 void SignCertificate(X509& certificate, X509& issuer, EVP_PKEY& issuer_key) {
   // Strict verification requires key identifiers (RFC 5280, section 4.2.1). A CA of release 0.1.0 has none.
   X509V3_CTX context;
@@ -69,7 +97,7 @@ Credentials CreateCertificateAuthority(const std::string& organization) {
   const KeyPtr key = GenerateKey();
   const CertificatePtr certificate = CreateUnsignedCertificate(*key, kAuthorityValidityDays);
   AddSubjectAttribute(*certificate, NID_organizationName, organization);
-  AddSubjectAttribute(*certificate, NID_commonName, "Tercet CA");
+  AddSubjectAttribute(*certificate, NID_commonName, kAuthorityCommonName);
   AddExtension(*certificate, NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
   AddExtension(*certificate, NID_key_usage, "critical,keyCertSign");
   SignCertificate(*certificate, *certificate, *key);
@@ -80,15 +108,42 @@ Credentials IssueCredentials(const Credentials& authority, Role role, const std:
                              const std::string& host) {
   const CertificatePtr issuer = ParsePemCertificate(authority.certificate);
   const KeyPtr key = GenerateKey();
-  const CertificatePtr certificate = CreateUnsignedCertificate(*key);
-  AddSubjectAttribute(*certificate, NID_organizationName, GetSubjectAttribute(*issuer, NID_organizationName));
-  AddSubjectAttribute(*certificate, NID_organizationalUnitName, GetRoleName(role));
-  AddSubjectAttribute(*certificate, NID_commonName, name);
-  AddExtension(*certificate, NID_basic_constraints, "critical,CA:FALSE");
-  AddExtension(*certificate, NID_key_usage, "critical,digitalSignature");
-  if (!host.empty()) AddHostName(*certificate, host);
+  const CertificatePtr certificate =
+      CreateMemberCertificate(*key, {GetSubjectAttribute(*issuer, NID_organizationName), role, name}, host);
   SignCertificate(*certificate, *issuer, *ParsePemPrivateKey(authority.private_key));
   return {.certificate = EncodePemCertificate(*certificate), .private_key = EncodePemPrivateKey(*key)};
+}
+
+CertificateRequest CreateCertificateRequest(const Peer& peer, const std::string& host) {
+  const KeyPtr key = GenerateKey();
+  const CertificatePtr certificate = CreateMemberCertificate(*key, peer, host);
+  const OpenSslPtr<X509_REQ, X509_REQ_free> request(X509_to_X509_REQ(certificate.get(), nullptr, nullptr));
+  CheckOpenSsl(request && X509_REQ_add_extensions(request.get(), X509_get0_extensions(certificate.get())) &&
+                   X509_REQ_sign(request.get(), key.get(), nullptr),
+               "creating a certificate request");
+  return {.text = EncodePemRequest(*request), .private_key = EncodePemPrivateKey(*key)};
+}
+
+void CheckIssuedCredentials(const Credentials& credentials, const Peer& peer,
+                            const std::string& ca_certificates) {
+  if (const Identity identity(credentials); identity.GetPeer() != peer) {
+    throw UserError(fmt::format("its subject identifies {}, not {}", DescribePeer(identity.GetPeer()),
+                                DescribePeer(peer)));
+  }
+  const CertificatePtr certificate = ParsePemCertificate(credentials.certificate);
+  const CertificatePtr issuer = ParsePemCertificate(ca_certificates);
+  VerifyForPurpose(*certificate, *issuer, X509_PURPOSE_SSL_CLIENT);
+  if (IsNodeRole(peer.role)) VerifyForPurpose(*certificate, *issuer, X509_PURPOSE_SSL_SERVER);
+}
+
+bool IsGeneratedAuthority(const std::string& certificate) {
+  const CertificatePtr parsed = ParsePemCertificate(certificate);
+  return X509_NAME_get_index_by_NID(X509_get_subject_name(parsed.get()), NID_commonName, -1) >= 0 &&
+         GetSubjectAttribute(*parsed, NID_commonName) == kAuthorityCommonName;
+}
+
+std::string ExtractFirstCertificate(const std::string& certificates) {
+  return EncodePemCertificate(*ParsePemCertificate(certificates));
 }
 
 Credentials CreateBrowserCredentials(const std::string& host) {

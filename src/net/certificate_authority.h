@@ -16,6 +16,25 @@ Credentials CreateCertificateAuthority(const std::string& organization);
 Credentials IssueCredentials(const Credentials& authority, Role role, const std::string& name,
                              const std::string& host = "");
 
+// A PKCS #10 request for an external CA, and its new key, as PEM text.
+struct CertificateRequest {
+  std::string text;
+  std::string private_key;
+};
+// The request has the subject and the extensions of IssueCredentials.
+CertificateRequest CreateCertificateRequest(const Peer& peer, const std::string& host);
+
+// Throws UserError unless `credentials` identify `peer`, and TLS now accepts them from a peer in that role
+// under the first certificate of `ca_certificates`.
+void CheckIssuedCredentials(const Credentials& credentials, const Peer& peer,
+                            const std::string& ca_certificates);
+
+// Whether CreateCertificateAuthority created a PEM certificate. Its subject then names its organization.
+bool IsGeneratedAuthority(const std::string& certificate);
+
+// The first certificate of PEM text, without any other content. Throws UserError if it is malformed.
+std::string ExtractFirstCertificate(const std::string& certificates);
+
 // A new ECDSA P-256 key and its self-signed certificate for `host`. Browsers reject Ed25519, so no
 // organization's CA can issue it.
 Credentials CreateBrowserCredentials(const std::string& host);

@@ -10,6 +10,7 @@
 
 #include "common/encoding.h"
 #include "net/congestion_control.h"
+#include "net/gateway.h"
 #include "net/sockets.h"
 
 namespace tercet {
@@ -140,12 +141,16 @@ asio::awaitable<void> Connection::Dial(Endpoint endpoint) {
   StartHandshakeTimer();
   const auto proxy = context_->options.proxies.find(endpoint.organization);
   const bool has_proxy = proxy != context_->options.proxies.end();
-  const std::string first_hop = has_proxy ? proxy->second : endpoint.address;
+  const auto gateway = context_->options.gateways.find(endpoint.organization);
+  const bool has_gateway = gateway != context_->options.gateways.end();
+  const std::string public_address = has_gateway ? gateway->second : endpoint.address;
+  const std::string server_name = has_gateway ? ComputeServerName(endpoint.address) : "";
+  const std::string first_hop = has_proxy ? proxy->second : public_address;
   const auto addresses = co_await ResolveAddress(resolver_, first_hop);
   if (is_closed_) co_return;
   co_await asio::async_connect(socket_, addresses, asio::use_awaitable);
-  if (has_proxy) co_await RequestTunnel(socket_, endpoint.address);
-  Peer peer = co_await Authenticate(TlsStream::Side::kClient);
+  if (has_proxy) co_await RequestTunnel(socket_, public_address);
+  Peer peer = co_await Authenticate(TlsStream::Side::kClient, server_name);
   if (peer.organization != endpoint.organization || !IsNodeRole(peer.role)) {
     throw EnvironmentError(
         fmt::format("expected a node of {}, but {} answered", endpoint.organization, DescribePeer(peer)));
@@ -173,11 +178,12 @@ void Connection::StartHandshakeTimer() {
   });
 }
 
-asio::awaitable<Peer> Connection::Authenticate(TlsStream::Side side) {
+asio::awaitable<Peer> Connection::Authenticate(TlsStream::Side side, std::string_view server_name) {
   ConfigureSocket(socket_);
   if (const std::string& name = context_->options.tcp_congestion_control; !name.empty())
     SetCongestionControl(socket_.native_handle(), name);
   stream_.emplace(*context_->tls_context, socket_, side);
+  if (!server_name.empty()) stream_->SetServerName(std::string(server_name));
   const std::string certificate = co_await stream_->PerformHandshake();
   // OpenSSL accepts any pinned CA; the issuer must also be the CA of the organization that the subject names.
   co_return context_->VerifyPeer(certificate, side);

@@ -96,7 +96,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   asio::awaitable<void> Dial(Endpoint endpoint);
   asio::awaitable<void> Accept();
   void StartHandshakeTimer();
-  asio::awaitable<Peer> Authenticate(TlsStream::Side side);
+  asio::awaitable<Peer> Authenticate(TlsStream::Side side, std::string_view server_name = {});
   void StartTransfer(Peer peer);
   asio::awaitable<void> ExchangeHeartbeats();
 

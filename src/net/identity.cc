@@ -11,6 +11,7 @@
 #include "common/crypto.h"
 #include "common/error.h"
 #include "common/files.h"
+#include "net/certificate_authority.h"
 #include "net/openssl.h"
 
 namespace tercet {
@@ -115,6 +116,8 @@ bool IsRenewalDue(const std::string& certificate) {
 Identity::Identity(Credentials credentials) : credentials_(std::move(credentials)) {
   const CertificatePtr certificate = ParsePemCertificate(credentials_.certificate);
   peer_ = ReadSubject(*certificate);
+  if (EVP_PKEY_is_a(X509_get0_pubkey(certificate.get()), "ED25519") != 1)
+    throw UserError(fmt::format("the certificate of {} has no Ed25519 key", DescribePeer(peer_)));
   if (X509_check_private_key(certificate.get(), ParsePemPrivateKey(credentials_.private_key).get()) != 1) {
     throw UserError(fmt::format("the private key does not match the certificate of {}: {}",
                                 DescribePeer(peer_), TakeOpenSslError()));
@@ -136,12 +139,20 @@ std::string Identity::Sign(std::string_view bytes) const {
 
 TrustStore::TrustStore(std::map<std::string, std::string> ca_certificates)
     : ca_certificates_(std::move(ca_certificates)) {
+  std::map<std::string, std::string> organizations_by_ca;
   for (const auto& [organization, pem] : ca_certificates_) {
     try {
       if (pem.empty())
         throw UserError(fmt::format(
             "missing; save the member file that {0} sent as members/{0}.toml beside the federation file",
             organization));
+      if (!IsGeneratedAuthority(pem)) {
+        const auto [entry, is_new] =
+            organizations_by_ca.emplace(ComputeCertificateFingerprint(pem), organization);
+        if (is_new) continue;
+        throw UserError(
+            fmt::format("it is also the CA of '{}', and could certify nodes of both", entry->second));
+      }
       const std::string subject = GetCertificateOrganization(pem);
       if (subject != organization) throw UserError(fmt::format("it is the certificate of '{}'", subject));
     } catch (const UserError& error) {

@@ -60,6 +60,10 @@ std::string EncodePemCertificate(const X509& certificate) {
   return EncodeObject([&](BIO* output) { return PEM_write_bio_X509(output, &certificate); });
 }
 
+std::string EncodePemRequest(const X509_REQ& request) {
+  return EncodeObject([&](BIO* output) { return PEM_write_bio_X509_REQ(output, &request); });
+}
+
 std::string EncodeDerCertificate(const X509& certificate) {
   return EncodeObject([&](BIO* output) { return i2d_X509_bio(output, &certificate); });
 }

@@ -34,6 +34,7 @@ CertificatePtr ParseDerCertificate(std::string_view der);
 KeyPtr ParsePemPrivateKey(std::string_view pem);
 
 std::string EncodePemCertificate(const X509& certificate);
+std::string EncodePemRequest(const X509_REQ& request);
 std::string EncodeDerCertificate(const X509& certificate);
 std::string EncodePemPrivateKey(const EVP_PKEY& key);
 

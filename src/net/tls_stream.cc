@@ -47,6 +47,8 @@ TlsContextPtr CreateTlsContext(const Identity& identity, const TrustStore& trust
   AddAuthorities(*context, trust_store);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_verify_depth(context, 0);
+  // A pinned CA need not be a root.
+  X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context), X509_V_FLAG_PARTIAL_CHAIN);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN | SSL_MODE_ENABLE_PARTIAL_WRITE);
   // Frames carry their length, so truncation is detected without TLS's closing alert.
@@ -65,6 +67,11 @@ TlsStream::TlsStream(SSL_CTX& context, tcp::socket& socket, Side side)
   SSL_set_bio(ssl_.get(), input, output);
   CheckOpenSsl(BIO_set_write_buffer_size(output, kBufferBytes), "BIO_set_write_buffer_size");
   (side == Side::kClient ? SSL_set_connect_state : SSL_set_accept_state)(ssl_.get());
+}
+
+void TlsStream::SetServerName(std::string name) {
+  CheckOpenSsl(SSL_ctrl(ssl_.get(), SSL_CTRL_SET_TLSEXT_HOSTNAME, TLSEXT_NAMETYPE_host_name, name.data()),
+               "setting the server name");
 }
 
 template <typename Operation>

@@ -36,6 +36,8 @@ class TlsStream {
   // `socket` must be connected, and outlive this object.
   TlsStream(SSL_CTX& context, asio::ip::tcp::socket& socket, Side side);
 
+  // For a client, before the handshake.
+  void SetServerName(std::string name);
   // Returns the peer's DER certificate; empty if the context lets a client omit it.
   asio::awaitable<std::string> PerformHandshake();
   asio::awaitable<void> ReadExactly(std::span<char> bytes);

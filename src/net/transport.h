@@ -44,6 +44,7 @@ struct TransportOptions {
   FileSystem* ledger_file_system = &GetSystemFileSystem();
   // Nodes that differ in it have other plans for one batch, so they refuse each other's requests (I11).
   bool has_replaced_party = false;
+  std::map<std::string, std::string> gateways;  // the address of each other organization's, if it has one
 };
 
 // Load the credentials, and throw UserError if they disagree with `config` or `federation`.

@@ -12,6 +12,7 @@ namespace {
 
 constexpr size_t kMinIoThreadCount = 2;
 constexpr size_t kMaxIoThreadCount = 8;
+constexpr const char* kOtherOrganizations = "*";  // as a key of NodeConfig::proxies
 
 TransportOptions LoadOptions(const CredentialFiles& files, const std::string& organization,
                              const std::string& coordinator_address, const Federation& federation) {
@@ -24,6 +25,8 @@ TransportOptions LoadOptions(const CredentialFiles& files, const std::string& or
                                 files.certificate.string(), DescribePeer(peer), organization));
   }
   for (const auto& [name, member] : federation.organizations) {
+    if (name != organization && !member.gateway_address.empty() && member.gateway_address != kNoGateway)
+      options.gateways[name] = member.gateway_address;
     if (member.standby_address.empty()) continue;
     options.standby_addresses[{name, member.coordinator_address}] = member.standby_address;
     if (name == organization) options.standby_addresses[{name, coordinator_address}] = member.standby_address;
@@ -54,12 +57,17 @@ TransportOptions MakeTransportOptions(const NodeConfig& config, const Federation
   }
   for (const auto& [organization, proxy] : config.proxies) {
     // It may have left, or have joined by a change of the policy that this node has yet to read.
-    if (!federation.organizations.contains(organization))
+    if (organization != kOtherOrganizations && !federation.organizations.contains(organization))
       spdlog::warn("event=proxy_unused cause=\"proxies.{}: the policy has no such organization\"",
                    organization);
   }
   options.listen_address = config.listen_address;
   options.proxies = config.proxies;
+  if (const auto proxy = config.proxies.find(kOtherOrganizations); proxy != config.proxies.end()) {
+    for (const auto& [name, member] : federation.organizations) {
+      if (name != config.organization) options.proxies.emplace(name, proxy->second);
+    }
+  }
   options.tcp_congestion_control = ChooseCongestionControl(config);
   if (config.role == Role::kWorker) {
     options.thread_count = std::clamp(config.thread_count / 2, kMinIoThreadCount, kMaxIoThreadCount);

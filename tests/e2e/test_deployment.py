@@ -19,7 +19,7 @@ ORGANIZATIONS = ["office", *OWNERS]
 class Deployment(ExitStack):
     """Commands 2 and 3 of the guide, for three organizations. Stops their nodes on exit."""
 
-    def __init__(self, tercet, federation):
+    def __init__(self, tercet, federation, init_options=None):
         super().__init__()
         self.tercet = tercet
         self.processes = {}
@@ -35,6 +35,7 @@ class Deployment(ExitStack):
             for name in ORGANIZATIONS
         }
         for name in ORGANIZATIONS:
+            self.init_arguments[name] += (init_options or {}).get(name, [])
             self.run_init(name)
 
     def run_init(self, organization, *options):

@@ -60,6 +60,7 @@ std::vector<std::string> ListIgnoredKeys(const PolicyDocument& running, const Po
     };
     add_key_if(merged.coordinator_address != known.coordinator_address, "address");
     add_key_if(merged.standby_address != known.standby_address, "standby_address");
+    add_key_if(merged.gateway_address != known.gateway_address, "gateway_address");
     add_key_if(!IsSameCertificate(merged.ca_certificate, known.ca_certificate), "ca_certificate");
     add_key_if(merged.retired_ca_certificates.size() > known.retired_ca_certificates.size(),
                "retired_ca_certificates");
