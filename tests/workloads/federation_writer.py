@@ -12,10 +12,15 @@ recipients = $recipients
 
 $organizations
 """
+OFFICE_OWNERSHIP = 'owners = ["office"]\nallow_row_level_release = true'
+BORROWER_ID_RANGE = "[10000000000, 99999999999]"
 
 
 def create_hybrid_template(private_tables: str, public_table_keys: dict[str, list[str]]) -> Template:
-    """private_tables is TOML that may use $bank_ownership. public_table_keys holds each unique key."""
+    """private_tables is TOML that may use $bank_ownership, $office_ownership and $borrower_id_range.
+
+    public_table_keys holds the unique key of each public table.
+    """
     public_tables = [
         f"[tables.{table}]\npublic = true\nunique = {json.dumps([key])}\n"
         for table, key in public_table_keys.items()
@@ -31,6 +36,8 @@ def format_federation(hybrid_template: Template, policy: str, bank_count: int) -
         organizations="\n".join(f"[organizations.{name}]" for name in ["office", *banks]),
         bank_ownership=f"owners = {json.dumps(banks)}\n"
         f'owner_column = {{ name = "bank_id", values = {{ {owner_values} }} }}',
+        office_ownership=OFFICE_OWNERSHIP,
+        borrower_id_range=BORROWER_ID_RANGE,
     )
     summary = "The office may see which borrower IDs each bank has."
     if policy == "strict":

@@ -19,7 +19,7 @@ domains.reporting_date = "calendar.reporting_date"
 domains.product_code = "products.product_code"
 domains.sales_channel = ["branch", "online", "broker", "retailer"]
 ranges.account_id = [1, 9999999999]
-ranges.borrower_id = [10000000000, 99999999999]
+ranges.borrower_id = $borrower_id_range
 ranges.opened_on = [1985-01-01, 2026-12-31]
 ranges.credit_limit = [0, 1000000000]
 ranges.balance = [0, 2000000000]
@@ -35,7 +35,7 @@ visible_to.borrower_id = ["office"]
 $bank_ownership
 unique = [["borrower_id"]]
 keys = [["borrower_id"]]
-ranges.borrower_id = [10000000000, 99999999999]
+ranges.borrower_id = $borrower_id_range
 ranges.customer_since = [1950-01-01, 2026-12-31]
 ranges.credit_score = [0, 999]
 ranges.monthly_income = [0, 10000000]
@@ -48,7 +48,7 @@ keys = [["borrower_id"]]
 domains.product_code = "products.product_code"
 domains.outcome = ["approved", "rejected", "withdrawn"]
 ranges.application_id = [1, 9999999999]
-ranges.borrower_id = [10000000000, 99999999999]
+ranges.borrower_id = $borrower_id_range
 ranges.applied_on = [2025-01-01, 2026-12-31]
 ranges.decided_on = [2026-01-01, 2026-12-31]
 ranges.requested_amount = [0, 1000000000]
@@ -61,7 +61,7 @@ unique = [["complaint_id"]]
 keys = [["borrower_id"]]
 domains.reason = ["fees", "affordability", "collections", "mis_selling", "credit_record"]
 ranges.complaint_id = [1, 9999999999]
-ranges.borrower_id = [10000000000, 99999999999]
+ranges.borrower_id = $borrower_id_range
 ranges.received_on = [2026-01-01, 2026-12-31]
 ranges.closed_on = [2026-01-01, 2026-12-31]
 ranges.redress_amount = [0, 10000000]
@@ -76,25 +76,23 @@ ranges.account_id = [1, 9999999999]
 ranges.coverage_ratio = [0, 1]
 
 [tables.borrowers]
-owners = ["office"]
-allow_row_level_release = true
+$office_ownership
 unique = [["borrower_id"]]
 keys = [["borrower_id"], ["household_id"]]
 domains.segment = ["consumer", "micro", "small", "medium", "large"]
 domains.region_code = "regions.region_code"
 domains.sector_code = "sectors.sector_code"
-ranges.borrower_id = [10000000000, 99999999999]
+ranges.borrower_id = $borrower_id_range
 ranges.birth_year = [1900, 2008]
 ranges.household_id = [1, 999999999]
 ranges.founding_year = [1600, 2026]
 
 [tables.debt_relief_cases]
-owners = ["office"]
-allow_row_level_release = true
+$office_ownership
 unique = [["borrower_id"]]
 keys = [["borrower_id"]]
 domains.case_type = ["moratorium", "repayment_plan", "bankruptcy"]
-ranges.borrower_id = [10000000000, 99999999999]
+ranges.borrower_id = $borrower_id_range
 ranges.filed_on = [2025-01-01, 2026-12-31]
 """
 PUBLIC_TABLE_KEYS = {

@@ -31,7 +31,7 @@ domains.product = [
 domains.currency = ["EUR", "USD", "CHF", "GBP"]
 domains.stage = [1, 2, 3]
 ranges.loan_id = [1, 9999999999]
-ranges.borrower_id = [10000000000, 99999999999]
+ranges.borrower_id = $borrower_id_range
 ranges.originated_on = [1990-01-01, 2026-12-31]
 ranges.matures_on = [2025-01-01, 2070-12-31]
 ranges.interest_rate_bps = [0, 5000]
@@ -47,7 +47,7 @@ $bank_ownership
 unique = [["borrower_id"]]
 keys = [["borrower_id"]]
 domains.grade = "rating_scale.grade"
-ranges.borrower_id = [10000000000, 99999999999]
+ranges.borrower_id = $borrower_id_range
 ranges.annual_income = [0, 500000000000]
 visible_to.borrower_id = ["office"]
 
@@ -56,40 +56,37 @@ $bank_ownership
 unique = [["loan_id"]]
 keys = [["loan_id"], ["borrower_id"], ["guarantor_id"]]
 ranges.loan_id = [1, 9999999999]
-ranges.borrower_id = [10000000000, 99999999999]
-ranges.guarantor_id = [10000000000, 99999999999]
+ranges.borrower_id = $borrower_id_range
+ranges.guarantor_id = $borrower_id_range
 ranges.guaranteed_amount = [0, 2000000000]
 visible_to.borrower_id = ["office"]
 visible_to.guarantor_id = ["office"]
 
 [tables.borrowers]
-owners = ["office"]
-allow_row_level_release = true
+$office_ownership
 unique = [["borrower_id"]]
 keys = [["borrower_id"], ["group_id"]]
 domains.borrower_type = ["person", "company"]
 domains.region_code = "regions.region_code"
 domains.sector_code = "sectors.sector_code"
 domains.size_class = ["micro", "small", "medium", "large"]
-ranges.borrower_id = [10000000000, 99999999999]
+ranges.borrower_id = $borrower_id_range
 ranges.birth_year = [1900, 2008]
 ranges.group_id = [1, 9999999]
 
 [tables.company_groups]
-owners = ["office"]
-allow_row_level_release = true
+$office_ownership
 unique = [["group_id"]]
 keys = [["group_id"]]
 domains.ownership_type = ["family", "listed", "foreign", "state"]
 ranges.group_id = [1, 9999999]
 
 [tables.insolvencies]
-owners = ["office"]
-allow_row_level_release = true
+$office_ownership
 unique = [["borrower_id"]]
 keys = [["borrower_id"]]
 domains.proceeding = ["liquidation", "restructuring", "debt_relief"]
-ranges.borrower_id = [10000000000, 99999999999]
+ranges.borrower_id = $borrower_id_range
 ranges.filed_on = [2025-01-01, 2026-12-31]
 """
 PUBLIC_TABLE_KEYS = {

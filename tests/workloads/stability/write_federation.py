@@ -21,7 +21,7 @@ domains.portfolio = [
 domains.currency = ["EUR", "USD", "CHF", "GBP"]
 domains.ifrs_stage = [1, 2, 3]
 ranges.contract_id = [1, 9999999999]
-ranges.obligor_id = [10000000000, 99999999999]
+ranges.obligor_id = $borrower_id_range
 ranges.origination_date = [1985-01-01, 2026-12-31]
 ranges.maturity_date = [2000-01-01, 2076-12-31]
 ranges.interest_rate = [0, 0.5]
@@ -39,7 +39,7 @@ unique = [["obligor_id"]]
 keys = [["obligor_id"]]
 domains.rating_grade = "rating_grades.rating_grade"
 domains.prior_year_grade = "rating_grades.rating_grade"
-ranges.obligor_id = [10000000000, 99999999999]
+ranges.obligor_id = $borrower_id_range
 ranges.start_date = [1950-01-01, 2026-12-31]
 ranges.verified_income = [0, 100000000]
 visible_to.obligor_id = ["office"]
@@ -51,7 +51,7 @@ keys = [["contract_id"], ["obligor_id"]]
 domains.property_district = "districts.district_code"
 domains.buyer_type = ["first_time", "mover", "buy_to_let"]
 ranges.contract_id = [1, 9999999999]
-ranges.obligor_id = [10000000000, 99999999999]
+ranges.obligor_id = $borrower_id_range
 ranges.origination_date = [1985-01-01, 2026-12-31]
 ranges.original_amount = [0, 100000000]
 ranges.purchase_price = [0, 100000000]
@@ -63,7 +63,7 @@ $bank_ownership
 unique = [["obligor_id"]]
 keys = [["obligor_id"]]
 domains.resolution = ["settlement", "foreclosure", "sale", "write_off"]
-ranges.obligor_id = [10000000000, 99999999999]
+ranges.obligor_id = $borrower_id_range
 ranges.default_date = [2000-01-01, 2026-12-31]
 ranges.closure_date = [2000-01-01, 2026-12-31]
 ranges.defaulted_amount = [0, 10000000000]
@@ -80,24 +80,22 @@ ranges.risk_weighted_assets = [0, 100000000000000]
 ranges.operating_profit = [-1000000000000, 1000000000000]
 
 [tables.obligors]
-owners = ["office"]
-allow_row_level_release = true
+$office_ownership
 unique = [["obligor_id"]]
 keys = [["obligor_id"], ["group_id"]]
 domains.obligor_type = ["person", "company"]
 domains.district_code = "districts.district_code"
 domains.industry_code = "industries.industry_code"
-ranges.obligor_id = [10000000000, 99999999999]
+ranges.obligor_id = $borrower_id_range
 ranges.birth_year = [1900, 2008]
 ranges.group_id = [1, 9999999]
 
 [tables.company_accounts]
-owners = ["office"]
-allow_row_level_release = true
+$office_ownership
 unique = [["obligor_id", "fiscal_year"]]
 keys = [["obligor_id"]]
 domains.fiscal_year = [2024, 2025]
-ranges.obligor_id = [10000000000, 99999999999]
+ranges.obligor_id = $borrower_id_range
 ranges.turnover = [0, 1000000000000]
 ranges.ebitda = [-1000000000000, 1000000000000]
 ranges.interest_expense = [0, 1000000000000]

@@ -26,7 +26,7 @@ domains.instrument_type = "model_parameters.instrument_type"
 domains.currency = "exchange_rates.currency"
 domains.rate_type = ["fixed", "variable", "mixed"]
 ranges.instrument_id = [1, 9999999999]
-ranges.debtor_id = [10000000000, 99999999999]
+ranges.debtor_id = $borrower_id_range
 ranges.inception_date = [1990-01-01, 2026-06-30]
 ranges.maturity_date = [2025-06-30, 2070-12-31]
 ranges.commitment_amount = [0, 5000000000]
@@ -50,7 +50,7 @@ $bank_ownership
 unique = [["instrument_id", "debtor_id"]]
 keys = [["instrument_id"], ["debtor_id"]]
 ranges.instrument_id = [1, 9999999999]
-ranges.debtor_id = [10000000000, 99999999999]
+ranges.debtor_id = $borrower_id_range
 ranges.liability_share = [0, 1]
 visible_to.debtor_id = ["office"]
 
@@ -61,7 +61,7 @@ keys = [["instrument_id"], ["provider_id"]]
 domains.protection_type = "haircuts.protection_type"
 ranges.protection_id = [1, 9999999999]
 ranges.instrument_id = [1, 9999999999]
-ranges.provider_id = [10000000000, 99999999999]
+ranges.provider_id = $borrower_id_range
 ranges.allocated_value = [0, 20000000000]
 ranges.valuation_date = [1990-01-01, 2026-06-30]
 visible_to.provider_id = ["office"]
@@ -70,21 +70,20 @@ visible_to.provider_id = ["office"]
 $bank_ownership
 unique = [["debtor_id"]]
 keys = [["debtor_id"]]
-ranges.debtor_id = [10000000000, 99999999999]
+ranges.debtor_id = $borrower_id_range
 ranges.default_probability = [0, 1]
 ranges.annual_income = [0, 500000000000]
 visible_to.debtor_id = ["office"]
 
 [tables.counterparties]
-owners = ["office"]
-allow_row_level_release = true
+$office_ownership
 unique = [["counterparty_id"]]
 keys = [["counterparty_id"], ["ultimate_parent_id"]]
 domains.institutional_sector = ["household", "corporation", "financial", "government"]
 domains.province_id = "provinces.province_id"
 domains.nace_section = "activities.nace_section"
-ranges.counterparty_id = [10000000000, 99999999999]
-ranges.ultimate_parent_id = [10000000000, 99999999999]
+ranges.counterparty_id = $borrower_id_range
+ranges.ultimate_parent_id = $borrower_id_range
 ranges.employee_count = [0, 1000000]
 ranges.birth_date = [1900-01-01, 2008-06-30]
 """
