@@ -148,7 +148,6 @@ Each file records one design decision: the problem, the options with their numbe
 - [Leads on wrong answers](answer_leads.md)
 - [Faults that a reading of the new methods and rewrites found](review_of_new_methods.md)
 - [One definition for each protocol, function and encoding](code_structure.md)
-- [Designs that are built, but not in the tree](unmerged_designs.md)
 - [Build time](build_time.md)
 
 ## Measurements
