@@ -11,9 +11,10 @@ from typing import Any
 
 HOST_PATTERN = re.compile(
     r"(?P<name>\S+):(?P<port>\d+)\s+(?P<organization>\S+)\s+(?P<cores>[1-9]\d*)"
-    r"(?:\s+coordinator=(?P<coordinator_port>\d+)|\s+(?P<avoids>avoids_secret_tasks))*"
+    r"(?:\s+coordinator=(?P<coordinator_port>\d+)|\s+gateway=(?P<gateway_port>\d+)"
+    r"|\s+(?P<avoids>avoids_secret_tasks))*"
 )
-HOST_SYNTAX = "HOST:PORT ORGANIZATION CORES [coordinator=PORT] [avoids_secret_tasks]"
+HOST_SYNTAX = "HOST:PORT ORGANIZATION CORES [coordinator=PORT] [gateway=PORT] [avoids_secret_tasks]"
 
 
 class BenchmarkError(Exception):
@@ -27,6 +28,7 @@ class Host:
     organization: str
     core_count: int
     coordinator_port: int | None
+    gateway_port: int | None
     avoids_secret_tasks: bool
 
     def get_address(self) -> str:
@@ -47,6 +49,7 @@ def read_hosts(path: Path) -> list[Host]:
                 organization=match["organization"],
                 core_count=int(match["cores"]),
                 coordinator_port=int(match["coordinator_port"]) if match["coordinator_port"] else None,
+                gateway_port=int(match["gateway_port"]) if match["gateway_port"] else None,
                 avoids_secret_tasks=bool(match["avoids"]),
             )
         )
@@ -122,6 +125,7 @@ def initialize_organization(executable: Path, deployment: Deployment, organizati
         f"--directory={deployment.directory / organization}",
         f"--coordinator={coordinators[0]}",
         f"--worker={','.join(host.get_address() for host in hosts)}",
+        *(f"--gateway={host.name}:{host.gateway_port}" for host in hosts if host.gateway_port),
     ]
     federation_lines = run_command(executable, "init", *options)
     (deployment.directory / organization / "ca.key").unlink()

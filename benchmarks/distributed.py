@@ -99,6 +99,11 @@ def serve_nodes(arguments: argparse.Namespace) -> None:
             command = [arguments.executable, "node", config_option]
             processes.append(stack.enter_context(subprocess.Popen(command, stdout=log, stderr=log)))
             stack.callback(processes[-1].terminate)
+        if host.gateway_port:
+            gateway_directory = deployment.directory / host.organization / "gateway"
+            gateway = subprocess.Popen(["traefik", "--configFile=traefik.toml"], cwd=gateway_directory)
+            processes.append(stack.enter_context(gateway))
+            stack.callback(gateway.kill)
         while all(process.poll() is None for process in processes):
             sampler.append_sample(process.pid for process in processes)
             time.sleep(SAMPLE_SECONDS - time.time() % SAMPLE_SECONDS)
