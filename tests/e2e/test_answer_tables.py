@@ -10,7 +10,7 @@ import pytest
 import sqlalchemy
 
 from bank_federation import BANKS, compute_total_csv, run_bank_federation
-from harness import Tercet
+from harness import Tercet, wait_until
 from postgres_clients import make_token_url, run_asyncpg, run_jdbc, run_psql
 
 LATE_OWNER_RULE = "[late_owners]\ndeadline_seconds = 3600\nmin_owners = 2\noutage_seconds = 3600\n"
@@ -213,3 +213,26 @@ def test_tables_outlast_a_restart_and_need_no_other_organization(banks, url):
         ] == TOTALS
     finally:
         banks.tercet.run("dev", "resume", "south")
+
+
+def read_policy_line(banks):
+    return banks.tercet.run("policy", "show").stdout.partition("\n")[0]
+
+
+def test_tables_and_macros_outlast_a_policy_that_removes_their_input(banks, url):
+    run_psql(url, "-c", "CREATE MACRO twice(x) AS 2 * x", "-c", "CREATE VIEW latest_rates AS FROM rates")
+    previous_line = read_policy_line(banks)
+    banks.tercet.run("policy", "show", "-o", "new")
+    with (banks.directory / "new/schema.sql").open("a") as schema:
+        schema.write("DROP TABLE rates;")
+    policy = (banks.directory / "federation.toml").read_text().replace("tables.rates.public = true\n", "")
+    (banks.directory / "new/federation.toml").write_text(policy)
+    for organization in ["office", *BANKS]:
+        banks.tercet.run("policy", "accept", "new/federation.toml", f"--as={organization}")
+    wait_until(lambda: read_policy_line(banks) != previous_line)
+    banks.tercet.run("approvals")  # returns once the coordinator has caught up
+    sql = "SELECT twice(total) FROM answers.total ORDER BY business_date"
+    assert query_rows(url, sql) == [(2 * total,) for total in TOTALS]
+    with pytest.raises(psycopg.errors.UndefinedTable, match="rates"):
+        query_rows(url, "SELECT * FROM latest_rates")
+    assert run_psql(url, "-c", "DROP VIEW latest_rates") == "DROP VIEW\n"
