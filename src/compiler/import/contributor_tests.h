@@ -37,6 +37,9 @@ class ContributorTests {
   std::set<ColumnReference> ListEntityCandidates() const;
 
  private:
+  // The index of the LeafColumn that stands for a count of a leaf's rows.
+  static constexpr size_t kCountColumnIndex = SIZE_MAX;
+
   struct LeafColumn {
     PlanPtr leaf;      // a scan, constant rows, a union without the rule's scan, or a mark join
     size_t index = 0;  // in the table, or else in the leaf
