@@ -11,10 +11,7 @@
 namespace tercet {
 namespace {
 
-class JoinedTotalsTest : public testing::TestWithParam<std::tuple<const char*, bool>> {};
-
-TEST_P(JoinedTotalsTest, AnswerEqualsReference) {
-  const auto [query, is_hybrid] = GetParam();
+void ExpectReferenceAnswer(const std::string& query, bool is_hybrid) {
   const std::string sql = fmt::format(
       "WITH a AS (SELECT borrower, sum(amount) AS debt FROM loans WHERE bank <= 4 GROUP BY ALL), "
       "b AS (SELECT borrower, max(amount) AS high FROM loans WHERE bank > 4 AND stage = 1 GROUP BY ALL) {}",
@@ -31,6 +28,27 @@ TEST_P(JoinedTotalsTest, AnswerEqualsReference) {
   const Answer answer = DecodeAnswer(compiled.columns, run.outputs.at(compiled.output));
   ASSERT_EQ(answer.error, std::nullopt);
   EXPECT_TRUE(CompareRows(answer.rows, data.QueryReference(sql), /*is_ordered=*/false));
+}
+
+// Only the first join equates the key, so only it may drop the keys that one input lacks.
+TEST(JoinedTotalsByOtherColumnsTest, KeepsTheKeysThatOneInputLacks) {
+  for (const char* join :
+       {"JOIN b ON debt = high", "SEMI JOIN b ON a.borrower = b.borrower + 1 AND high < debt",
+        "ANTI JOIN b ON debt = high"}) {
+    const std::string query = fmt::format(
+        "SELECT count(*), sum(debt) FROM a JOIN b ON a.borrower = b.borrower AND high < debt "
+        "UNION ALL SELECT count(*), sum(debt) FROM a {}",
+        join);
+    SCOPED_TRACE(query);
+    for (const bool is_hybrid : {true, false}) ExpectReferenceAnswer(query, is_hybrid);
+  }
+}
+
+class JoinedTotalsTest : public testing::TestWithParam<std::tuple<const char*, bool>> {};
+
+TEST_P(JoinedTotalsTest, AnswerEqualsReference) {
+  const auto [query, is_hybrid] = GetParam();
+  ExpectReferenceAnswer(query, is_hybrid);
 }
 
 INSTANTIATE_TEST_SUITE_P(

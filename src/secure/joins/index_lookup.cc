@@ -66,6 +66,10 @@ bool IsColumnIn(const ExpressionPtr& expression, const ColumnSet& columns) {
 
 std::optional<std::vector<KeyPair>> FindIndexKey(const JoinRequest& request) {
   if (request.probe.index == nullptr || request.probe.index != request.build.index) return std::nullopt;
+  return FindKeyEqualities(request);
+}
+
+std::optional<std::vector<KeyPair>> FindKeyEqualities(const JoinRequest& request) {
   std::vector<KeyPair> key;
   for (size_t position = 0; position < request.probe.key_columns.size(); ++position) {
     const auto pair = std::ranges::find_if(request.equalities, [&](const KeyPair& equality) {

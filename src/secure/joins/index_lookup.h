@@ -14,6 +14,8 @@ namespace tercet {
 
 // If both inputs lie on one key index and the join equates its whole key: one equality per key column.
 std::optional<std::vector<KeyPair>> FindIndexKey(const JoinRequest& request);
+// The same for inputs that lie on any indexes with one root.
+std::optional<std::vector<KeyPair>> FindKeyEqualities(const JoinRequest& request);
 
 // `block` without the Boolean forms that cost more to move than to derive from the arithmetic ones.
 Block DropWidePlanes(const ProgramBuilder& builder, Block block);

@@ -4,6 +4,7 @@
 
 #include "common/error.h"
 #include "secure/joins/case_merging.h"
+#include "secure/joins/index_lookup.h"
 #include "secure/method_choice.h"
 #include "secure/operators/row_operators.h"
 #include "secure/vectors.h"
@@ -188,11 +189,14 @@ std::optional<Block> MergeAlignedInputs(SecureContext& context, const PlanPtr& n
   return merged;
 }
 
-// Of two totals by one key, moves one to the rows of the other, if the join drops its unmatched rows. Their
-// common index has as many rows as both together. It is the default only if no third input will need that
-// index.
-void AlignTotals(SecureContext& context, JoinType type, std::array<SecretTable, 2>& inputs) {
-  if (type == JoinType::kFull || !AreGroupsOfSiblingIndexes(inputs[0], inputs[1])) return;
+// Of two totals by one key, moves one to the rows of the other. That drops the keys that the other lacks, so
+// the join must equate the key and drop unmatched rows. Their common index has as many rows as both together.
+// It is the default only if no third input will need that index.
+void AlignTotals(SecureContext& context, const PlanPtr& node, std::array<SecretTable, 2>& inputs) {
+  const JoinType type = node->GetIf<Join>()->type;
+  if (type == JoinType::kFull || !AreGroupsOfSiblingIndexes(inputs[0], inputs[1]) ||
+      !FindKeyEqualities(JoinRequest(context, node, inputs[0], inputs[1], 0, {})))
+    return;
   const auto count_rows = [](const KeyIndex& index) { return index.GetGrouping().GetShape().row_count; };
   const size_t common_row_count = count_rows(*inputs[0].index->GetParent());
   if (!context.GetDecisions().ChooseBoolean(
@@ -213,7 +217,7 @@ void AlignTotals(SecureContext& context, JoinType type, std::array<SecretTable, 
 
 SecretTable JoinTables(SecureContext& context, const PlanPtr& node, std::array<SecretTable, 2> inputs,
                        const JoinOptions& options) {
-  if (!options.secondary_key) AlignTotals(context, node->GetIf<Join>()->type, inputs);
+  if (!options.secondary_key) AlignTotals(context, node, inputs);
   MoveToCommonIndex(inputs);
   if (options.secondary_key) {
     SecretTable& indexed = inputs[1 - options.secondary_key->input];
