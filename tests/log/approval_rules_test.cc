@@ -200,6 +200,24 @@ TEST_F(Format3ApprovalRulesTest, TheRecipientsTablesChangeWithEachDelivery) {
   EXPECT_EQ(SubmitBatch(), kAccepted);
 }
 
+TEST_F(Format3ApprovalRulesTest, ABatchNeedsNoTermForLateOwnersOrFeedback) {
+  const auto submit_without_later_keys = [&](const BatchRecord& batch) {
+    nlohmann::json document = nlohmann::json::parse(SerializeRecord(batch));
+    document["format"] = format_;
+    for (const char* key : {"omitted_owners", "stale_parts", "has_replaced_party"})
+      EXPECT_EQ(document["body"].erase(key), 1U);
+    for (const char* key : {"allows_detail", "feedback_recipients", "has_few_owners"})
+      EXPECT_EQ(document["body"]["queries"][0].erase(key), 1U);
+    return ApplyText("office", document.dump());
+  };
+  ApproveQueries("bank1", {.absent_owners = {"bank2"}});
+  EXPECT_EQ(submit_without_later_keys(MakeBatchWithoutBank2()), kAccepted);
+  DeliverAll("2027-01-02");
+  BatchRecord batch_of_earlier_deliveries = MakeBatch();
+  batch_of_earlier_deliveries.business_date = "2027-01-03";
+  EXPECT_EQ(submit_without_later_keys(batch_of_earlier_deliveries), kAccepted);
+}
+
 TEST_F(ApprovalRulesTest, ARunWithoutAnAnswerDoesNotCount) {
   const BatchRecord batch = MakeBatch();
   SubmitBatch(batch);
