@@ -5,4 +5,4 @@
 - **Cause.** The minimum was judged per group, and not per call.
 - **Fix.** Each call needs the minimum under its own conditions. Extremes, and arguments outside an allow-list of linear expressions, have no minimum.
 - **Tests.** `FeedbackReportTest.FindsTheMinimumOfOtherOwners`.
-- **Limit.** Zero or NULL values, and the difference of two totals, can still show one owner's value. `approve` says so.
+- **Limit.** Zero or NULL values, and the difference of two totals, could still show one owner's value, until [bug 612](bug_612_feedback_minimum_counted_zeros.md).

@@ -144,7 +144,7 @@ class BatchCompiler {
     CheckFeedbackRecipients(catalog_.federation, shape, query.tables, options_.recipient);
     const auto owners = std::views::keys(shape.recipient_values);
     query.feedback = {.recipients = {owners.begin(), owners.end()},
-                      .has_few_owners = shape.min_other_owners < kDefaultMinOtherOwners};
+                      .few_owners_cause = shape.few_owners_cause};
     query.detail = "a feedback report shows totals per key";
     std::ranges::move(DescribeFeedback(shape, options_.recipient), std::back_inserter(query.disclosures));
     query.disclosures.push_back(DescribeDetail(query.detail, options_.recipient));

@@ -180,7 +180,7 @@ struct FeedbackPart {
 // The rows of a feedback report (docs/feedback.md).
 struct FeedbackPlan {
   std::set<std::string> recipients;
-  bool has_few_owners = false;  // a total can rest on fewer other owners than the default minimum
+  std::optional<std::string> few_owners_cause;  // why it can show one other owner's value, and the fix
   // Indexes in Program::outputs of the fields: values of one shape whose concatenated bits are laid out as
   // QueryPlan::output describes, except that invalid rows may precede valid ones.
   std::vector<size_t> outputs;

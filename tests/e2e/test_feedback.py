@@ -33,7 +33,8 @@ COLLIDING_BORROWERS = "FROM range(320000) WHERE hash(hash(range, NULL::VARCHAR))
 REPORT = """
 SELECT bank AS feedback_recipient, borrower, total, lenders
 FROM (SELECT DISTINCT bank, borrower FROM loans)
-JOIN (SELECT borrower, sum({amount}) AS total, count(DISTINCT bank) AS lenders FROM loans
+JOIN (SELECT borrower, sum(debt) AS total, count(*) FILTER (debt <> 0) AS lenders
+      FROM (SELECT bank, borrower, sum({amount}) AS debt FROM loans GROUP BY ALL)
       GROUP BY borrower HAVING lenders >= {minimum}) USING (borrower)
 """
 

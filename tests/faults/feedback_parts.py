@@ -11,8 +11,9 @@ HEADER = "feedback_recipient,customer,total"
 # `note` has one value per owner, so the policy declares it as the owner_column.
 FEEDBACK_QUERY = f"""SELECT note AS feedback_recipient, customer, total
     FROM (SELECT DISTINCT note, customer FROM sales)
-    JOIN (SELECT customer, sum(amount) AS total FROM sales GROUP BY 1
-          HAVING count(DISTINCT note) >= {MIN_OWNER_COUNT}) USING (customer)"""
+    JOIN (SELECT customer, sum(subtotal) AS total
+          FROM (SELECT note, customer, sum(amount) AS subtotal FROM sales GROUP BY ALL) GROUP BY 1
+          HAVING count(*) FILTER (subtotal <> 0) >= {MIN_OWNER_COUNT}) USING (customer)"""
 
 
 def compute_parts(workload: Workload, generations: Mapping[str, int]) -> dict[str, list[str]]:
@@ -25,7 +26,9 @@ def compute_parts(workload: Workload, generations: Mapping[str, int]) -> dict[st
         if TABLE_BY_OWNER[owner] == "sales"
     }
     totals = dict(sum_by_key(pair for amounts in sales.values() for pair in amounts.items()))
-    owner_counts = Counter(customer for amounts in sales.values() for customer in amounts)
+    owner_counts = Counter(
+        customer for amounts in sales.values() for customer in amounts if amounts[customer]
+    )
     parts = {}
     for owner, amounts in sales.items():
         keys = [customer for customer in amounts if owner_counts[customer] >= MIN_OWNER_COUNT]

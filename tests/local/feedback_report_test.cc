@@ -82,6 +82,9 @@ INSTANTIATE_TEST_SUITE_P(
         FormatJoin("d.borrower, total, debt / total", "GROUP BY 1") + " WHERE d.bank <> 2 AND debt > 0",
         FormatJoin("d.borrower", "GROUP BY 1 HAVING worst = 2 AND lenders > 1", "SEMI"),
         FormatJoin("d.borrower, name, total", "GROUP BY 1") + " JOIN banks b ON b.bank = d.bank",
+        "SELECT bank AS feedback_recipient, borrower, total FROM debts JOIN (SELECT borrower, sum(debt) AS "
+        "total "
+        "FROM debts GROUP BY 1 HAVING count(*) FILTER (debt <> 0) >= 3) USING (borrower)",
         "SELECT borrower, sum(debt) OVER w, bank AS Feedback_Recipient FROM debts "
         "WINDOW w AS (PARTITION BY borrower) QUALIFY count(*) OVER w >= 2",
         "SELECT bank AS feedback_recipient, borrower, stage, total FROM staged JOIN "
@@ -145,27 +148,98 @@ TEST(FeedbackReportTest, EveryAlternativePlanIsExactOrRefused) {
   EXPECT_GT(accepted_count, 0U);
 }
 
+std::optional<std::string> CompileFewOwnersCause(const std::string& sql) {
+  const QueryPlan query =
+      CompileReport(sql, {.recipient = "c", .defers_plan_refusals = true}).queries.front();
+  EXPECT_EQ(query.refusal, std::nullopt) << sql;
+  EXPECT_THAT(query.disclosures, testing::Contains(HasSubstr("invent a borrower")));
+  return query.feedback.value().few_owners_cause;
+}
+
+// A report with the outputs `calls` of the groups of `input` that satisfy `condition`.
+std::string FormatTotals(const std::string& calls, const std::string& input, const std::string& condition) {
+  return fmt::format(
+      "SELECT bank AS feedback_recipient, t.* FROM debts JOIN (SELECT borrower, {} FROM {} GROUP BY 1 "
+      "HAVING {}) t USING (borrower)",
+      calls, input, condition);
+}
+
+TEST(FeedbackReportTest, CountsOnlyOwnersWithNonzeroSubtotals) {
+  const std::string lenders = "count(DISTINCT bank) >= 3";
+  const std::string nonzero = "count(*) FILTER (debt <> 0) >= 3";
+  const std::string both = nonzero + " AND count(*) FILTER (late > 0) >= 3";
+  const std::string difference = both + " AND count(*) FILTER (debt <> coalesce(late, 0)) >= 3";
+  const std::string subtotals =
+      "(SELECT bank, borrower, sum(amount) AS debt, sum(amount) FILTER (stage = 2) AS late, "
+      "sum(amount) FILTER (amount > 9) AS large FROM loans GROUP BY ALL)";
+  for (const std::string& sql :
+       {FormatTotals("sum(debt), count(*) FILTER (debt <> 0)", "debts", nonzero),
+        FormatTotals("sum(coalesce(debt, 0)) / 1000, count(*)", "debts", "count_if(0 < debt) > 2"),
+        FormatTotals("sum(amount), count(*)", "loans WHERE amount > 0", lenders),
+        FormatTotals("sum(amount) FILTER (amount < 0)", "loans",
+                     "count(DISTINCT bank) FILTER (amount < 0) >= 3"),
+        FormatTotals("sum(debt), sum(late), count(*)", subtotals, difference)})
+    EXPECT_EQ(CompileFewOwnersCause(sql), std::nullopt) << sql;
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {FormatTotals("sum(debt)", "debts", lenders),
+       "`count(DISTINCT loans.bank) FILTER (sum(loans.amount) <> 0) >= 3`"},
+      {FormatTotals("sum(debt)", "debts", "count(*) FILTER (debt >= 0) >= 3"), "<> 0) >= 3`"},
+      {FormatTotals("sum(debt)", "debts", "count(*) FILTER (debt <> 1) >= 3"), "<> 0) >= 3`"},
+      {kTotalsQuery, "`count(*) FILTER (subtotal <> 0) >= 3`"},
+      {FormatTotals("sum(amount)", "loans", "count(DISTINCT bank) FILTER (amount <> 0) >= 3"),
+       "`WHERE loans.amount > 0`"},
+      {FormatTotals("sum(debt), sum(late)", subtotals, nonzero), "(loans.stage = 2) <> 0) >= 3"},
+      {FormatTotals("sum(debt), sum(late)", subtotals, both),
+       "(sum(loans.amount) <> sum(loans.amount) FILTER"},
+      {FormatTotals("sum(debt)", subtotals, both + " AND sum(late) >= 100"), "<> sum(loans.amount)"},
+      {FormatTotals("sum(debt), sum(late), sum(large)", subtotals, difference), "at most two sums"},
+      {FormatTotals("count(*), count(*) FILTER (debt <> 0)", "debts", nonzero), "one count"},
+      {FormatTotals("count(*)", "debts", "count(*) FILTER (debt > 9) = 3"), "one count"},
+      {FormatTotals("sum(amount), sum(amount) FILTER (stage = 2)", "loans WHERE amount > 0",
+                    "count(DISTINCT bank) FILTER (stage = 2) >= 3"),
+       "two sums can be subtracted"},
+      {FormatTotals("sum(debt + 1)", "debts", "count(*) FILTER (debt + 1 <> 0) >= 3"),
+       "apply constants outside"},
+      {FormatTotals("sum(debt + 1000000 * late)", subtotals,
+                    "count(*) FILTER (debt + 1000000 * late <> 0) >= 3"),
+       "apply constants outside"},
+      {FormatTotals("count(*), 9 - count(*) FILTER (debt <> 0) AS rest", "debts", nonzero) +
+           " WHERE rest >= 6",
+       "one count"},
+      {FormatTotals("sum(DISTINCT debt)", "debts", nonzero), "neither a count nor a sum"},
+      {FormatTotals("count(*)", "(FROM loans UNION ALL FROM loans WHERE stage = 2)", lenders),
+       "several totals"},
+      {FormatTotals("count(*)", "loans JOIN (VALUES (1), (2)) v(threshold) ON stage >= threshold", lenders),
+       "several totals"},
+      {FormatTotals("sum(debt) AS total", "debts", nonzero) +
+           " JOIN (SELECT borrower, sum(amount) AS other FROM loans WHERE amount > 0 AND stage = 2 GROUP BY "
+           "1 "
+           "HAVING count(DISTINCT bank) >= 3) u USING (borrower) WHERE total - other > 9",
+       "in one GROUP BY"}};
+  for (const auto& [sql, cause] : cases)
+    EXPECT_THAT(CompileFewOwnersCause(sql), Optional(HasSubstr(cause))) << sql;
+}
+
 TEST(FeedbackReportTest, FindsTheMinimumOfOtherOwners) {
   const std::string outputs = "d.borrower, total";
   const std::string stage_minimum = "AND count(DISTINCT bank) FILTER (stage = 2) >= 3";
   const auto format_total = [](const std::string& call, const std::string& conjunct = "",
-                               const std::string& input = "loans") {
-    return fmt::format(
-        "SELECT bank AS feedback_recipient, borrower, total FROM debts JOIN (SELECT borrower, {} AS total "
-        "FROM {} GROUP BY 1 HAVING count(DISTINCT bank) >= 3 {}) USING (borrower)",
-        call, input, conjunct);
+                               const std::string& input = "loans WHERE amount > 0") {
+    return FormatTotals(call, input, "count(DISTINCT bank) >= 3 " + conjunct);
   };
   const std::vector<std::pair<std::string, bool>> cases = {
-      {kTotalsQuery, false},
-      {FormatJoin(outputs, "GROUP BY 1") + " WHERE 2 < lenders", false},
-      {FormatJoin(outputs, "GROUP BY 1", "LEFT") + " AND lenders >= 3", false},
+      {FormatJoin(outputs, "WHERE amount > 0 GROUP BY 1 HAVING lenders >= 3"), false},
+      {FormatJoin(outputs, "WHERE amount > 0 GROUP BY 1") + " WHERE 2 < lenders", false},
+      {FormatJoin(outputs, "WHERE amount > 0 GROUP BY 1", "LEFT") + " AND lenders >= 3", false},
       {"SELECT bank AS feedback_recipient, borrower, sum(debt) OVER w FROM debts "
-       "WINDOW w AS (PARTITION BY borrower) QUALIFY count(*) OVER w >= 3",
+       "WINDOW w AS (PARTITION BY borrower) QUALIFY count(*) FILTER (debt <> 0) OVER w >= 3",
        false},
-      {format_total("avg(2 * coalesce(amount, 0) - stage)"), false},
+      {format_total("avg(coalesce(amount, 0) - stage)", "", "loans WHERE coalesce(amount, 0) - stage > 0"),
+       false},
       {format_total("sum(amount) FILTER (stage = 2)", stage_minimum), false},
       {format_total("sum(CASE WHEN stage = 2 THEN amount ELSE 0 END)", stage_minimum), false},
       {format_total("count_if(stage = 2)", stage_minimum), false},
+      {format_total("avg(2 * coalesce(amount, 0) - stage)"), true},
       {format_total("sum(amount) FILTER (stage = 1)", stage_minimum), true},
       {format_total("sum(amount) FILTER (stage = 2)"), true},
       {format_total("sum(CASE WHEN stage = 2 THEN amount END)"), true},
@@ -180,22 +254,18 @@ TEST(FeedbackReportTest, FindsTheMinimumOfOtherOwners) {
        true},
       {format_total("sum(part)", "", "(SELECT bank, borrower, if(stage = 2, amount, 0) AS part FROM loans)"),
        true},
-      {FormatJoin(outputs, "GROUP BY 1"), true},
-      {FormatJoin(outputs, "GROUP BY 1 HAVING lenders >= 2"), true},
-      {FormatJoin(outputs, "GROUP BY 1 HAVING count(*) >= 3"), true},
-      {FormatJoin(outputs, "GROUP BY 1 HAVING lenders >= 0.3"), true},
-      {FormatJoin(outputs, "GROUP BY 1 HAVING lenders >= 3 OR total > 0"), true},
-      {FormatJoin(outputs, "WHERE bank = 3 OR amount = 0 GROUP BY 1 HAVING lenders >= 3"), true},
-      {FormatJoin(outputs + ", other", "GROUP BY 1 HAVING lenders >= 3") +
+      {FormatJoin(outputs, "WHERE amount > 0 GROUP BY 1"), true},
+      {FormatJoin(outputs, "WHERE amount > 0 GROUP BY 1 HAVING lenders >= 2"), true},
+      {FormatJoin(outputs, "WHERE amount > 0 GROUP BY 1 HAVING count(*) >= 3"), true},
+      {FormatJoin(outputs, "WHERE amount > 0 GROUP BY 1 HAVING lenders >= 0.3"), true},
+      {FormatJoin(outputs, "WHERE amount > 0 GROUP BY 1 HAVING lenders >= 3 OR total > 0"), true},
+      {FormatJoin(outputs, "WHERE amount > 0 AND (bank = 3 OR amount < 1) GROUP BY 1 HAVING lenders >= 3"),
+       true},
+      {FormatJoin(outputs + ", other", "WHERE amount > 0 GROUP BY 1 HAVING lenders >= 3") +
            " JOIN (SELECT borrower, sum(amount) AS other FROM loans GROUP BY 1) u ON u.borrower = d.borrower",
        true}};
-  for (const auto& [sql, has_few_owners] : cases) {
-    const QueryPlan query =
-        CompileReport(sql, {.recipient = "c", .defers_plan_refusals = true}).queries.front();
-    ASSERT_EQ(query.refusal, std::nullopt) << sql;
-    EXPECT_EQ(query.feedback.value().has_few_owners, has_few_owners) << sql;
-    EXPECT_THAT(query.disclosures, testing::Contains(HasSubstr("invent a borrower")));
-  }
+  for (const auto& [sql, has_few_owners] : cases)
+    EXPECT_EQ(CompileFewOwnersCause(sql).has_value(), has_few_owners) << sql;
 }
 
 TEST(FeedbackReportTest, RefusesOtherShapes) {

@@ -7,15 +7,12 @@
 
 #include "common/ascii.h"
 #include "common/error.h"
-#include "compiler/lineage/call_conditions.h"
+#include "compiler/lineage/contributing_owners.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
 
 namespace tercet {
 namespace {
-
-// Lower bounds of count columns in the rows that reach the answer.
-using MinimumCounts = std::map<ColumnId, uint64_t>;
 
 // Adds the conjuncts of `predicate` that compare a column with an integer constant.
 MinimumCounts AddMinimumCounts(MinimumCounts counts, const ExpressionPtr& predicate) {
@@ -50,19 +47,33 @@ bool IsRowOperator(const PlanPtr& plan) {
   return plan->GetIf<Project>() != nullptr || plan->GetIf<Filter>() != nullptr;
 }
 
+// The columns that `node`, which is no Project, reads. If `skips_lower_bounds`, those of conjuncts such as
+// `count >= 3` are omitted.
+ColumnSet ListReadColumns(const PlanPtr& node, bool skips_lower_bounds) {
+  ColumnSet columns;
+  for (const ExpressionPtr& expression : GetExpressions(node->op)) {
+    for (const ExpressionPtr& conjunct : SplitConjunction(expression)) {
+      if (!skips_lower_bounds || !IsOrderComparison(conjunct) || AddMinimumCounts({}, conjunct).empty())
+        columns.merge(GetColumns(conjunct));
+    }
+  }
+  return columns;
+}
+
 // A superset of the columns on which the rows of `root` depend, apart from those below a Union.
-ColumnSet FindLiveColumns(const PlanPtr& root) {
+ColumnSet FindLiveColumns(const PlanPtr& root, bool skips_lower_bounds) {
   ColumnSet columns = GetColumns(root);
   for (size_t previous_count = 0; previous_count != columns.size();) {
     previous_count = columns.size();
     for (const PlanPtr& node : ListNodes(root)) {
       if (node->GetIf<Project>() == nullptr) {
-        for (const ExpressionPtr& expression : GetExpressions(node->op))
-          columns.merge(GetColumns(expression));
+        columns.merge(ListReadColumns(node, skips_lower_bounds));
         continue;
       }
       for (const auto& [column, definition] : GetDefinitions(node)) {
-        if (columns.contains(column)) columns.merge(GetColumns(definition));
+        // A lower bound of a computed column can be an upper bound of its operand.
+        if (columns.contains(column) || (skips_lower_bounds && !IsColumn(definition)))
+          columns.merge(GetColumns(definition));
       }
     }
   }
@@ -72,7 +83,7 @@ ColumnSet FindLiveColumns(const PlanPtr& root) {
 class ShapeChecker {
  public:
   ShapeChecker(PlanAnalyzer& analyzer, const PlanPtr& root, bool checks_totals)
-      : analyzer_(analyzer), live_columns_(FindLiveColumns(root)), checks_totals_(checks_totals) {}
+      : analyzer_(analyzer), root_(root), checks_totals_(checks_totals) {}
 
   // Returns the owners' values of `recipient`, a column of `plan`.
   OwnerValues CheckRows(const PlanPtr& plan, ColumnId recipient, const MinimumCounts& counts) {
@@ -98,10 +109,7 @@ class ShapeChecker {
   }
 
   const std::set<PlanPtr>& GetTotals() const { return totals_; }
-  uint64_t GetMinOwnerCount() const {
-    if (owner_counts_.empty()) RefuseFeedback("it has no total over several owners");
-    return std::ranges::min(owner_counts_);
-  }
+  const std::optional<std::string>& GetFewOwnersCause() const { return few_owners_cause_; }
 
  private:
   [[noreturn]] static void RefuseRecipientColumn() {
@@ -146,92 +154,33 @@ class ShapeChecker {
         window != nullptr &&
         (!window->order.empty() || !std::ranges::all_of(window->calls, is_whole_partition)))
       RefuseFeedback("a window has an order or a frame");
-    uint64_t owner_count = FindMinOwnerCount(plan, counts, {});
     for (const auto& [call, column] : ListCalls(plan)) {
       if (std::ranges::count(kFunctions, call.function) == 0)
         RefuseFeedback("a total is not count, count_if, sum, avg, min, max, bool_and or bool_or");
-      if (!live_columns_.contains(column.id)) continue;
-      const auto conditions = FindCallConditions(plan->inputs.front(), call);
-      owner_count = conditions ? std::min(owner_count, FindMinOwnerCount(plan, counts, *conditions)) : 0;
     }
-    const auto can_select_owner = [&](const PlanPtr& node) { return CanSelectOwner(node); };
+    few_owners_cause_ =
+        totals_.empty()
+            ? FindFewOwnersCause(analyzer_, plan,
+                                 {counts, FindLiveColumns(root_, /*skips_lower_bounds=*/false),
+                                  FindLiveColumns(root_, /*skips_lower_bounds=*/true)})
+            : "the totals of its subqueries or windows can be subtracted; compute them in one GROUP BY";
     totals_.insert(plan);
-    owner_counts_.push_back(std::ranges::any_of(ListNodes(plan), can_select_owner) ? 0 : owner_count);
-  }
-
-  // A lower bound of the owners with a row that satisfies `conditions`, in each released group of `plan`.
-  uint64_t FindMinOwnerCount(const PlanPtr& plan, const MinimumCounts& counts,
-                             const std::vector<ExpressionPtr>& conditions) {
-    uint64_t owner_count = 0;
-    for (const auto& [call, column] : ListCalls(plan)) {
-      if (!counts.contains(column.id) || !CountsOwners(plan, call)) continue;
-      const std::vector<ExpressionPtr> counted_conditions =
-          FindCallConditions(plan->inputs.front(), call).value_or(std::vector<ExpressionPtr>());
-      const auto is_counted = [&](const ExpressionPtr& condition) {
-        return ContainsEqual(counted_conditions, condition);
-      };
-      if (std::ranges::all_of(conditions, is_counted))
-        owner_count = std::max(owner_count, counts.at(column.id));
-    }
-    return owner_count;
-  }
-
-  ColumnSet ListInputOwnerColumns(const PlanPtr& plan) {
-    ColumnSet columns;
-    for (const PlanPtr& input : plan->inputs) {
-      for (const ColumnId column : std::views::keys(analyzer_.GetPlacement(input).owner_columns))
-        columns.insert(column);
-    }
-    return columns;
-  }
-
-  // Whether `call` of `plan` counts each owner at most once per group.
-  bool CountsOwners(const PlanPtr& plan, const AggregateCall& call) {
-    if (!IsCount(call)) return false;
-    if (call.is_distinct && Intersects(GetPlainColumns(call.arguments), ListInputOwnerColumns(plan)))
-      return call.arguments.size() == 1;
-    const auto* window = plan->GetIf<Window>();
-    return analyzer_.IsUniquePerOwner(
-        plan->inputs.front(),
-        GetPlainColumns(window != nullptr ? window->partitions : plan->GetIf<Aggregate>()->groups));
-  }
-
-  // Whether `node` computes with an owner column, as `FILTER (bank_id = 3)` does, which defeats a minimum.
-  bool CanSelectOwner(const PlanPtr& node) {
-    const ColumnSet owner_columns = ListInputOwnerColumns(node);
-    const auto is_owner_column = [&](const ExpressionPtr& expression) {
-      return IsColumn(expression) && owner_columns.contains(expression->column);
-    };
-    for (const auto& [call, column] : ListCalls(node)) {
-      if (!IsCount(call) && std::ranges::any_of(call.arguments, is_owner_column)) return true;
-    }
-    for (const ExpressionPtr& expression : GetExpressions(node->op)) {
-      for (const ExpressionPtr& conjunct : SplitConjunction(expression)) {
-        const bool joins_owners = IsCallOf(conjunct, {Function::kEqual, Function::kIsNotDistinctFrom}) &&
-                                  std::ranges::all_of(conjunct->arguments, is_owner_column);
-        if (!IsColumn(conjunct) && !joins_owners && Intersects(GetColumns(conjunct), owner_columns))
-          return true;
-      }
-    }
-    return false;
   }
 
   PlanAnalyzer& analyzer_;
-  const ColumnSet live_columns_;
+  const PlanPtr& root_;
   const bool checks_totals_;
   std::set<PlanPtr> totals_;
-  std::vector<uint64_t> owner_counts_;  // the minimum of each total
+  std::optional<std::string> few_owners_cause_;
 };
 
 }  // namespace
 
-std::string FormatFewOwnersRefusal() {
+std::string FormatFewOwnersRefusal(std::string_view cause) {
   return fmt::format(
-      "a total of this feedback report can rest on one other owner, and so show its value; add `HAVING "
-      "count(DISTINCT owner_column) >= {}` to each total, also with each FILTER or CASE condition of its "
-      "calls, test that column nowhere else in it, and use no min, max or non-linear argument; or run "
+      "this feedback report can show the value of one other owner, because {} (docs/feedback.md); or run "
       "`tercet approve --allow-few-owners`",
-      kDefaultMinOtherOwners + 1);
+      cause);
 }
 
 void RefuseFeedback(std::string_view cause) {
@@ -255,7 +204,8 @@ std::optional<FeedbackShape> AnalyzeFeedback(PlanAnalyzer& analyzer, const Query
   shape.recipient_values =
       checker.CheckRows(query.root, query.root->columns.at(shape.recipient_output).id, {});
   if (!checks_totals) return shape;
-  shape.min_other_owners = std::max<uint64_t>(checker.GetMinOwnerCount(), 1) - 1;
+  if (checker.GetTotals().empty()) RefuseFeedback("it has no total over several owners");
+  shape.few_owners_cause = checker.GetFewOwnersCause();
   shape.totals = checker.GetTotals();
   return shape;
 }
@@ -285,13 +235,15 @@ std::vector<std::string> DescribeFeedback(const FeedbackShape& shape, const std:
       fmt::format("This is a feedback report: each owner receives only the rows whose {} names it. {} "
                   "receives no row, and learns only the class of an error.",
                   kFeedbackColumnName, batch_recipient),
-      shape.min_other_owners >= kDefaultMinOtherOwners
+      shape.few_owners_cause
           ? fmt::format(
-                "A total is released only if at least {} other owners have a row in it. The rows of "
-                "all but one can be zero or NULL, and the difference of two totals can be one owner's value.",
-                shape.min_other_owners)
-          : "The query needs --allow-few-owners: a total minus the recipient's own value can be the value "
-            "of one other owner.",
+                "The query needs --allow-few-owners: it can show the value of one other owner, because {}.",
+                *shape.few_owners_cause)
+          : fmt::format(
+                "A total is released only if at least {} other owners add a non-zero value to it, and to "
+                "the difference of two sums. One owner's value can still dominate it, or be all of its "
+                "change between two runs.",
+                kMinContributingOwners - 1),
       "An owner can invent a key to ask about, as a bank can invent a borrower: with a row for it in its "
       "next snapshot or correction, it receives that key's totals. Tercet cannot detect this."};
 }

@@ -19,14 +19,12 @@
 namespace tercet {
 
 inline constexpr std::string_view kFeedbackColumnName = "feedback_recipient";
-// With one other owner, a total minus the recipient's own value is that owner's value.
-inline constexpr uint64_t kDefaultMinOtherOwners = 2;
 
 struct FeedbackShape {
   size_t recipient_output = 0;  // the index of kFeedbackColumnName
   OwnerValues recipient_values;
-  uint64_t min_other_owners = 0;  // with a row in each released total, by the query's own conditions
-  std::set<PlanPtr> totals;       // the Aggregate and Window nodes across owners
+  std::optional<std::string> few_owners_cause;  // as from FindFewOwnersCause
+  std::set<PlanPtr> totals;                     // the Aggregate and Window nodes across owners
 };
 
 // The index of the output kFeedbackColumnName.
@@ -45,8 +43,8 @@ void CheckFeedbackRecipients(const Federation& federation, const FeedbackShape& 
 // What an owner must know before it approves, one sentence each.
 std::vector<std::string> DescribeFeedback(const FeedbackShape& shape, const std::string& batch_recipient);
 
-// The refusal of a report with FeedbackPlan::has_few_owners for lack of the term.
-std::string FormatFewOwnersRefusal();
+// The refusal of a report with FeedbackPlan::few_owners_cause for lack of the term.
+std::string FormatFewOwnersRefusal(std::string_view cause);
 
 // Throws the UserError for a feedback report of an unsupported shape.
 [[noreturn]] void RefuseFeedback(std::string_view cause);

@@ -22,7 +22,7 @@ json CompileAlone(const json& request) {
           {"disclosures", query.disclosures},
           {"is_detail", !query.detail.empty()},
           {"feedback_recipients", feedback.recipients},
-          {"has_few_owners", feedback.has_few_owners}};
+          {"has_few_owners", feedback.few_owners_cause.has_value()}};
 }
 
 ScreenedQuery ScreenQuery(const json& request, const std::stop_token& stop_token) {

@@ -110,7 +110,9 @@ std::vector<ApprovalInfo> ListRecipientApprovals(const CoordinatorContext& conte
   return infos;
 }
 
-bool HasFewOwners(const QueryPlan& plan) { return plan.feedback && plan.feedback->has_few_owners; }
+std::optional<std::string> GetFewOwnersCause(const QueryPlan& plan) {
+  return plan.feedback ? plan.feedback->few_owners_cause : std::nullopt;
+}
 
 bool IsApproved(const CoordinatorContext& context, const std::string& sql_hash, const ApprovalRecord& record,
                 const QueryPlan& plan) {
@@ -119,7 +121,7 @@ bool IsApproved(const CoordinatorContext& context, const std::string& sql_hash, 
                                                                  record.recipient, record.policy_hash);
     return approval != nullptr && !approval->IsExpiredAt(std::time(nullptr)) &&
            (plan.detail.empty() || AllowsDetail(*approval)) &&
-           (!HasFewOwners(plan) || approval->terms.allows_few_owners);
+           (!GetFewOwnersCause(plan) || approval->terms.allows_few_owners);
   });
 }
 
@@ -328,9 +330,9 @@ std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context,
     if (!detail.empty() && report.is_required && !request.is_dry_run &&
         !AllowsDetail({.owner = context.organization, .recipient = record.recipient, .terms = record.terms}))
       report.refusal = FormatDetailRefusal(detail);
-    if (HasFewOwners(plan.queries[index]) && report.is_required && !request.is_dry_run &&
-        !record.terms.allows_few_owners)
-      report.refusal = FormatFewOwnersRefusal();
+    if (const auto cause = GetFewOwnersCause(plan.queries[index]);
+        cause && report.is_required && !request.is_dry_run && !record.terms.allows_few_owners)
+      report.refusal = FormatFewOwnersRefusal(*cause);
     try {
       if (const auto query_template = report.refusal ? std::nullopt : ParseTemplate(query.sql))
         AddArgumentDisclosures(catalog, *query_template, options, context.stop_token, report.disclosures);

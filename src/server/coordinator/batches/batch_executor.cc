@@ -39,7 +39,8 @@ void VerifyPlan(const LoggedBatch& logged_batch, const BatchPlan& plan) {
     if (query_plan.tables != query.tables)
       throw UserError(query.name + " reads other tables than the log lists");
     const FeedbackPlan feedback = query_plan.feedback.value_or(FeedbackPlan());
-    if (feedback.recipients != query.feedback_recipients || feedback.has_few_owners != query.has_few_owners)
+    if (feedback.recipients != query.feedback_recipients ||
+        feedback.few_owners_cause.has_value() != query.has_few_owners)
       throw UserError(query.name +
                       " has other feedback recipients or another minimum of owners than the log lists");
   }
