@@ -123,6 +123,7 @@ def parse_arguments() -> argparse.Namespace:
         default="tables",
         help="as in the federation file",
     )
+    parser.add_argument("--encrypt", action="store_true", help="enable encryption at rest")
     parser.add_argument("--query", default="", help="run only the queries with this name prefix")
     parser.add_argument("--output-directory", type=Path, help="keep the answers and report.json")
     arguments = parser.parse_args()
@@ -151,6 +152,7 @@ def run_benchmark(arguments: argparse.Namespace, cache_directory: Path, output_d
         f"--workers={arguments.workers}",
         f"--delay-ms={arguments.delay_ms}",
         f"--bandwidth-mbit={arguments.bandwidth_mbit}",
+        *(["--encrypt"] if arguments.encrypt else []),
     ]
     exit_code = subprocess.run([arguments.executable, "dev", "run", *options, *queries]).returncode
     if not report_path.exists():

@@ -17,6 +17,7 @@ inline constexpr int kExitInternalError = 4;
 void AddInitCommand(CLI::App& app);
 void AddNodeCommand(CLI::App& app);
 void AddStartCommand(CLI::App& app);
+void AddSetKeyCommand(CLI::App& app);
 void AddSnapshotCommands(CLI::App& app);
 void AddExplainCommand(CLI::App& app);
 void AddReviewCommands(CLI::App& app);      // approve, revoke, approvals

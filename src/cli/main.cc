@@ -38,6 +38,7 @@ void AddCommands(CLI::App& app) {
   AddInitCommand(app);
   AddNodeCommand(app);
   AddStartCommand(app);
+  AddSetKeyCommand(app);
   AddSnapshotCommands(app);
   AddExplainCommand(app);
   AddReviewCommands(app);

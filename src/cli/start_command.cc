@@ -10,6 +10,7 @@
 #include "cli/organization_directory.h"
 #include "common/error.h"
 #include "net/transport.h"
+#include "server/encryption/state_directory.h"
 
 namespace tercet {
 namespace {
@@ -25,6 +26,7 @@ struct StartOptions {
 NodeSpecification PrepareNode(const fs::path& directory, const std::string& name) {
   const NodeConfig config = LoadNodeConfig(GetConfigPath(directory, name));
   MakeTransportOptions(config, LoadFederation(config.federation_file));
+  LoadStateKey(directory, config.state_directory);
   return DescribeNodeProcess(directory, name);
 }
 

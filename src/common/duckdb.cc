@@ -9,6 +9,7 @@
 
 #include "common/duckdb_api.h"
 #include "common/elementary_registration.h"
+#include "common/encryption/duckdb_file_system.h"
 #include "common/error.h"
 #include "common/pattern_matching.h"
 #include "common/rational_functions.h"
@@ -139,6 +140,7 @@ DuckDbDatabase::DuckDbDatabase(const DuckDbOptions& options) : state_(std::make_
     const std::unique_ptr<char, void (*)(void*)> owner(message, api::FreeMemory);
     throw DuckDbError(message != nullptr ? message : "cannot open a database", DuckDbErrorKind::kEnvironment);
   }
+  if (options.enable_external_access) RegisterEncryptedFileSystem(state_->handle);
   OwnedHandle<api::CloseConnection> registration;
   if (api::OpenConnection(state_->handle, &registration.handle) != 0) FailCall(nullptr);
   RegisterElementaryFunctions(registration.handle);

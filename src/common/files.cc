@@ -9,6 +9,7 @@
 #include <cerrno>
 
 #include "common/crypto.h"
+#include "common/encryption/state_encryption.h"
 #include "common/error.h"
 #include "common/file_operations.h"
 #include "common/input_file_stream.h"
@@ -53,11 +54,11 @@ class BufferedFile : public ReadableFile {
   std::string content_;
 };
 
-class SystemFile : public WritableFile, public ReadableFile {
+class SystemFile : public RandomAccessFile {
  public:
-  SystemFile(fs::path path, int flags, mode_t permissions = 0666)
-      : path_(std::move(path)), descriptor_(OpenDescriptor(path_, flags, permissions)) {
-    if (descriptor_ < 0) FailOperation("open", path_);
+  SystemFile(const fs::path& path, int flags, mode_t permissions = 0666)
+      : RandomAccessFile(path), descriptor_(OpenDescriptor(path, flags, permissions)) {
+    if (descriptor_ < 0) FailOperation("open", path);
   }
   ~SystemFile() override { close(descriptor_); }
   SystemFile(const SystemFile&) = delete;
@@ -71,6 +72,16 @@ class SystemFile : public WritableFile, public ReadableFile {
       if (byte_count < 0) FailOperation("write", path_);
       bytes.remove_prefix(byte_count);
     }
+  }
+
+  void WriteAt(uint64_t offset, std::string_view bytes) override {
+    if (lseek(descriptor_, static_cast<off_t>(offset), SEEK_SET) < 0) FailOperation("write", path_);
+    Append(bytes);
+  }
+
+  void SetSize(uint64_t byte_count) override {
+    const FileOperation operation(path_);
+    if (ftruncate(descriptor_, static_cast<off_t>(byte_count)) != 0) FailOperation("resize", path_);
   }
 
   void Sync() override {
@@ -90,19 +101,17 @@ class SystemFile : public WritableFile, public ReadableFile {
     return status.st_size;
   }
 
-  std::string ReadRange(uint64_t offset, uint64_t byte_count) const override {
-    CheckRange(path_, GetSize(), offset, byte_count);
-    std::string bytes(byte_count, '\0');
-    for (size_t size = 0; size < byte_count;) {
+  void ReadAt(uint64_t offset, std::span<char> target) const override {
+    for (size_t size = 0; size < target.size();) {
       const FileOperation operation(path_);
       const ssize_t read_count = RetryInterruptedCall([&] {
-        return pread(descriptor_, bytes.data() + size, byte_count - size, static_cast<off_t>(offset + size));
+        return pread(descriptor_, target.data() + size, target.size() - size,
+                     static_cast<off_t>(offset + size));
       });
       if (read_count == 0) FailOperation("read", path_, std::make_error_code(std::errc::io_error));
       if (read_count < 0) FailOperation("read", path_);
       size += read_count;
     }
-    return bytes;
   }
 
   std::string ReadToEnd() {
@@ -123,24 +132,24 @@ class SystemFile : public WritableFile, public ReadableFile {
   }
 
  private:
-  fs::path path_;
   int descriptor_;
 };
 
 class SystemFileSystem : public FileSystem {
  public:
-  std::string ReadFile(const fs::path& path) override { return SystemFile(path, O_RDONLY).ReadToEnd(); }
+  std::string ReadFile(const fs::path& path) override {
+    if (!IsEncryptedPath(path.native())) return SystemFile(path, O_RDONLY).ReadToEnd();
+    const auto file = OpenForReading(path);
+    return file->ReadRange(0, file->GetSize());
+  }
 
   std::unique_ptr<ReadableFile> OpenForReading(const fs::path& path) override {
-    return std::make_unique<SystemFile>(path, O_RDONLY);
+    return OpenStateFile(path, O_RDONLY);
   }
 
   std::unique_ptr<WritableFile> OpenForWriting(const fs::path& path, WriteMode mode) override {
-    const int flags = O_WRONLY | O_CREAT | (mode == WriteMode::kAppend ? O_APPEND : O_TRUNC);
-    if (mode != WriteMode::kTruncateOwnerOnly) return std::make_unique<SystemFile>(path, flags);
-    auto file = std::make_unique<SystemFile>(path, flags, 0600);
-    file->RestrictToOwner();  // an existing file keeps its permissions on open
-    return file;
+    return OpenStateFile(path, O_WRONLY | O_CREAT | (mode == WriteMode::kAppend ? O_APPEND : O_TRUNC),
+                         mode == WriteMode::kTruncateOwnerOnly);
   }
 
   bool Exists(const fs::path& path) override {
@@ -188,6 +197,19 @@ class SystemFileSystem : public FileSystem {
 };
 
 }  // namespace
+
+std::string RandomAccessFile::ReadRange(uint64_t offset, uint64_t byte_count) const {
+  CheckRange(path_, GetSize(), offset, byte_count);
+  std::string bytes(byte_count, '\0');
+  ReadAt(offset, bytes);
+  return bytes;
+}
+
+std::unique_ptr<RandomAccessFile> OpenRawFile(const fs::path& path, int flags, bool is_owner_only) {
+  auto file = std::make_unique<SystemFile>(path, flags, is_owner_only ? 0600 : 0666);
+  if (is_owner_only) file->RestrictToOwner();  // an existing file keeps its permissions on open
+  return file;
+}
 
 std::unique_ptr<ReadableFile> FileSystem::OpenForReading(const fs::path& path) {
   return std::make_unique<BufferedFile>(path, ReadFile(path));

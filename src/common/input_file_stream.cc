@@ -6,6 +6,9 @@
 #include <algorithm>
 #include <system_error>
 
+#include "common/encryption/state_encryption.h"
+#include "common/error.h"
+
 namespace tercet {
 namespace {
 
@@ -19,7 +22,9 @@ InputFileStream::InputFileStream(const std::filesystem::path& path) : std::istre
 }
 
 InputFileStream::Buffer::Buffer(const std::filesystem::path& path)
-    : bytes_(kBufferBytes), descriptor_(open(path.c_str(), O_RDONLY | O_CLOEXEC)) {}
+    : bytes_(kBufferBytes),
+      encrypted_path_(IsEncryptedPath(path.native()) ? path : ""),
+      descriptor_(open(path.c_str(), O_RDONLY | O_CLOEXEC)) {}
 
 InputFileStream::Buffer::~Buffer() {
   if (IsOpen()) close(descriptor_);
@@ -43,9 +48,8 @@ std::streamsize InputFileStream::Buffer::xsgetn(char* target, std::streamsize by
 
 InputFileStream::pos_type InputFileStream::Buffer::seekoff(off_type offset, seekdir direction,
                                                            openmode /*mode*/) {
-  const off_t position = direction == cur
-                             ? lseek(descriptor_, offset - (egptr() - gptr()), SEEK_CUR)
-                             : lseek(descriptor_, offset, direction == beg ? SEEK_SET : SEEK_END);
+  const off_t position = direction == cur ? SeekFile(offset - (egptr() - gptr()), SEEK_CUR)
+                                          : SeekFile(offset, direction == beg ? SEEK_SET : SEEK_END);
   if (position >= 0) setg(nullptr, nullptr, nullptr);
   return position;
 }
@@ -54,8 +58,34 @@ InputFileStream::pos_type InputFileStream::Buffer::seekpos(pos_type position, op
   return seekoff(position, beg, mode);
 }
 
+const RandomAccessFile& InputFileStream::Buffer::OpenEncryptedPath() {
+  if (!encrypted_file_) encrypted_file_ = OpenStateFile(encrypted_path_, O_RDONLY);
+  return *encrypted_file_;
+}
+
+off_t InputFileStream::Buffer::SeekFile(off_t offset, int origin) {
+  if (encrypted_path_.empty()) return lseek(descriptor_, offset, origin);
+  if (origin == SEEK_CUR) offset += plaintext_offset_;
+  if (origin == SEEK_END) offset += static_cast<off_t>(OpenEncryptedPath().GetSize());
+  if (offset < 0) return -1;
+  return plaintext_offset_ = offset;
+}
+
 // std::istream catches the exception.
-std::streamsize InputFileStream::Buffer::ReadBytes(char* target, std::streamsize max_byte_count) const {
+std::streamsize InputFileStream::Buffer::ReadBytes(char* target, std::streamsize max_byte_count) {
+  if (!encrypted_path_.empty()) {
+    try {
+      const RandomAccessFile& file = OpenEncryptedPath();
+      const auto byte_count =
+          std::clamp<off_t>(static_cast<off_t>(file.GetSize()) - plaintext_offset_, 0, max_byte_count);
+      if (byte_count > 0) file.ReadAt(plaintext_offset_, std::span(target, byte_count));
+      plaintext_offset_ += byte_count;
+      return byte_count;
+    } catch (const EnvironmentError&) {
+      errno = EIO;
+      throw;
+    }
+  }
   const ssize_t byte_count =
       RetryInterruptedCall([&] { return ::read(descriptor_, target, max_byte_count); });
   if (byte_count < 0) throw std::system_error(errno, std::generic_category());

@@ -4,9 +4,12 @@
 #include <cerrno>
 #include <filesystem>
 #include <istream>
+#include <memory>
 #include <vector>
 
 namespace tercet {
+
+class RandomAccessFile;
 
 // Returns the result of `call_system`, which is repeated a limited number of times while it fails with EINTR.
 template <typename Function>
@@ -18,7 +21,8 @@ auto RetryInterruptedCall(const Function& call_system) {
   }
 }
 
-// A failed open sets failbit, and a failed read badbit. Both leave the cause in errno.
+// A failed open sets failbit, and a failed read badbit. Both leave the cause in errno. It decrypts the
+// files of common/encryption/state_encryption.h, and reports their damage as EIO.
 class InputFileStream : public std::istream {
  public:
   explicit InputFileStream(const std::filesystem::path& path);
@@ -42,9 +46,14 @@ class InputFileStream : public std::istream {
     pos_type seekpos(pos_type position, openmode mode) override;
 
    private:
-    std::streamsize ReadBytes(char* target, std::streamsize max_byte_count) const;
+    std::streamsize ReadBytes(char* target, std::streamsize max_byte_count);
+    off_t SeekFile(off_t offset, int origin);
+    const RandomAccessFile& OpenEncryptedPath();
 
     std::vector<char> bytes_;
+    const std::filesystem::path encrypted_path_;  // empty for any other file
+    std::unique_ptr<RandomAccessFile> encrypted_file_;
+    off_t plaintext_offset_ = 0;
     const int descriptor_;
   };
 

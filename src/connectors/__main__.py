@@ -1,7 +1,7 @@
 """Plans a read of an external source, or copies one shard of it into files (docs/sources.md).
 
-A worker passes a directory with request.json, and waits for result.json. The files are validated by the
-worker, like uploaded ones.
+A worker passes a directory with request.json, and reads the files and the result from its output.pipe.
+The files are validated by the worker, like uploaded ones.
 """
 
 import importlib
@@ -40,17 +40,14 @@ def run_request(request: Request) -> Result:
 
 
 def main() -> None:
-    directory = Path(sys.argv[1])
-    request = Request(directory)
+    request = Request(Path(sys.argv[1]))
     try:
         result = run_request(request)
     except UserError as error:
         result = {"error": request.redact_credentials(str(error)), "is_user_error": True}
     except Exception as error:
         result = {"error": request.redact_credentials(f"{type(error).__name__}: {error}")}
-    temporary_path = directory / "result.json.tmp"
-    temporary_path.write_text(json.dumps(result))
-    temporary_path.rename(directory / "result.json")
+    request.worker_pipe.send_frame(b"R", json.dumps(result).encode())
     if request.held_connection is not None:
         signal.pause()  # until the worker kills this process
 

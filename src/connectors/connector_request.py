@@ -8,6 +8,8 @@ from pathlib import Path
 from typing import Any, TypeVar
 from urllib.parse import unquote
 
+from worker_pipe import WorkerPipe
+
 Item = TypeVar("Item")
 Result = dict[str, Any]
 
@@ -25,6 +27,7 @@ class Request:
         fields = json.loads((directory / "request.json").read_text(encoding="utf-8"))
         self.data_directory = directory / "data"
         self.data_directory.mkdir()
+        self.worker_pipe = WorkerPipe(directory / "output.pipe")
         self.declaration: dict[str, Any] = fields["declaration"]
         self.location: str = fields["source"]["location"]
         self.version: str = fields["source"]["version"]

@@ -15,12 +15,15 @@ class ShardWriter:
         self.display_names: dict[str, str] = {}
 
     def write_file(self, name: str, schema: pyarrow.Schema, batches: Iterable[pyarrow.RecordBatch]) -> None:
-        path = str(self.request.data_directory / f"{len(self.display_names)}.parquet")
-        with pyarrow.parquet.ParquetWriter(path, schema) as writer:
+        path = self.request.data_directory / f"{len(self.display_names)}.parquet"
+        with (
+            self.request.worker_pipe.create_file(path) as file,
+            pyarrow.parquet.ParquetWriter(file, schema) as writer,
+        ):
             for batch in batches:
                 writer.write_table(pyarrow.Table.from_batches([batch]).cast(schema))
         # Quoted, since the worker would read NAME=VALUE in a display name as a partition's value.
-        self.display_names[path] = f"{quote(self.request.location)} ({name})"
+        self.display_names[str(path)] = f"{quote(self.request.location)} ({name})"
 
     def get_result(self) -> Result:
         return {"display_names": self.display_names}

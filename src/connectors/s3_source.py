@@ -94,7 +94,7 @@ class Mirror:
             if error.response["Error"]["Code"] in ("PreconditionFailed", "NoSuchKey"):
                 raise UserError(f"{entry['Key']} {CHANGE_MESSAGE}") from error
             raise
-        with self.get_path(entry["Key"]).open("wb") as file:
+        with self.request.worker_pipe.create_file(self.get_path(entry["Key"])) as file:
             shutil.copyfileobj(response["Body"], file)  # botocore checks the length
 
 

@@ -11,6 +11,7 @@
 #include <utility>
 #include <vector>
 
+#include "common/encryption/state_encryption.h"
 #include "common/error.h"
 #include "common/sql_type.h"
 #include "plan/expression_traits.h"
@@ -73,6 +74,10 @@ TaskDatabase::TaskDatabase(const std::filesystem::path& parent_directory, const 
       stop_token_(stop_token),
       stop_callback_(stop_token, [this] { connection_.Cancel(); }) {
   SetMemoryLimit(limits.memory_bytes);
+  // An encrypted file needs no second tag from DuckDB's slower cipher.
+  if (GetStateEncryption())
+    connection_.Execute(
+        fmt::format("SET temp_file_encryption = {}", !IsEncryptedPath(directory_.GetPath().native())));
   connection_.Execute(fmt::format(
       "SET temp_directory = {}; SET max_temp_directory_size = '{}B'; CREATE SCHEMA task; USE task",
       QuoteString((directory_.GetPath() / "spill").string()),

@@ -8,12 +8,16 @@
 #include <cstdio>
 
 #include "cli/organization_directory.h"
+#include "common/crypto.h"
+#include "common/encryption/cipher.h"
 #include "common/error.h"
 #include "common/files.h"
 #include "common/sync_journal.h"
 #include "common/system_memory.h"
 #include "common/threads.h"
 #include "net/sockets.h"
+#include "server/encryption/data_key_file.h"
+#include "server/encryption/state_directory.h"
 
 namespace tercet {
 namespace {
@@ -44,6 +48,17 @@ uint64_t ChooseMemoryBudgetMib(const DevFederationOptions& options, size_t organ
   const uint64_t share =
       GetMemoryLimitBytes() / kMebibyte * 3 / 4 / (organization_count * options.worker_count);
   return std::clamp(share, kMinDefaultMemoryBudgetMib, kMaxDefaultMemoryBudgetMib);
+}
+
+void GenerateMissingKeys(const fs::path& directory, const std::vector<NodeSpecification>& nodes) {
+  if (fs::exists(GetDataKeyPath(directory))) return;
+  for (const NodeSpecification& node : nodes)
+    LoadStateKey(directory, node.state_directory);  // throws if the file was lost
+  const MasterKeySource source{.file = "master.key"};
+  WriteFileAtomically(GetDataKeyPath(directory).parent_path() / source.file,
+                      EncodeHex(GenerateRandomBytes(Cipher::kKeyBytes)) + '\n', GetSystemFileSystem(),
+                      WriteMode::kTruncateOwnerOnly);
+  SaveDataKey(GenerateRandomBytes(Cipher::kKeyBytes), source, directory);
 }
 
 }  // namespace
@@ -166,6 +181,7 @@ std::vector<NodeSpecification> DevFederation::WriteOrganization(
     node.command.push_back("--sync-journal=" + node.sync_journal_file.string());
     ResetSyncJournal(node.sync_journal_file, node.state_directory);
   });
+  if (options_.encrypts_state) GenerateMissingKeys(path, nodes);
   return nodes;
 }
 

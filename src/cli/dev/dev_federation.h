@@ -20,9 +20,10 @@ struct DevFederationOptions {
   size_t thread_count = 0;                // per worker; 0: a share of the machine
   uint64_t memory_budget_mib = 0;         // per worker; 0: a share of the machine
   double delay_ms = 0;
-  double bandwidth_mbit = 0;  // 0: unlimited
-  bool has_standbys = false;  // an organization that had one in an earlier run always has
-  size_t replica_count = 0;   // of each segment; 0: the default of NodeConfig
+  double bandwidth_mbit = 0;    // 0: unlimited
+  bool has_standbys = false;    // an organization that had one in an earlier run always has
+  size_t replica_count = 0;     // of each segment; 0: the default of NodeConfig
+  bool encrypts_state = false;  // an organization that did in an earlier run always does
   // Enables NodeAction::kPowerLoss. Off by default, since each sync of a directory then lists it
   // (journal/fault_month.md).
   bool tracks_syncs = false;

@@ -114,6 +114,8 @@ CLI::App* AddStartCommand(CLI::App& dev, const std::string& name, const std::str
   command
       ->add_option("--replica-count", federation.replica_count, "Workers that store each segment; default: 2")
       ->check(CLI::PositiveNumber.description(""));
+  command->add_flag("--encrypt", federation.encrypts_state,
+                    "Encrypt the nodes' state, with a generated key for each organization");
   command->add_flag("--track-syncs", federation.tracks_syncs,
                     "Record what each node syncs, for `dev power-loss`");
   command->add_option("--delay-ms", federation.delay_ms, "Delay between organizations, each way")

@@ -7,6 +7,8 @@
 #include <functional>
 
 #include "common/crypto.h"
+#include "common/encryption/encrypted_file.h"
+#include "common/encryption/state_encryption.h"
 #include "common/error.h"
 #include "common/input_file_stream.h"
 #include "local/ingest/source_integrity.h"
@@ -25,6 +27,8 @@ bool IsSegmentId(std::string_view id) {
 void VisitBlocks(const std::filesystem::path& file,
                  const std::function<void(std::string_view)>& visit_block) {
   InputFileStream stream(file);
+  // Passes on a CorruptFileError, or the error that names another data key.
+  if (IsEncryptedPath(file.native())) stream.exceptions(std::ios::badbit);
   std::string buffer(kBlockBytes, '\0');
   while (stream) {
     stream.read(buffer.data(), static_cast<std::streamsize>(buffer.size()));
@@ -114,7 +118,16 @@ bool SegmentStore::HasSegment(const std::string& id) const {
 }
 
 bool SegmentStore::VerifySegment(const std::string& id) const {
-  return HasSegment(id) && ComputeSegmentId(GetSegmentPath(id)) == id;
+  if (!HasSegment(id)) return false;
+  const std::filesystem::path path = GetSegmentPath(id);
+  try {
+    if (ComputeSegmentId(path) == id) return true;
+  } catch (const CorruptFileError&) {
+    return false;
+  }
+  if (!IsEncryptedPath(path.native()) && ReadKeyId(*GetSystemFileSystem().OpenForReading(path)))
+    throw EnvironmentError(fmt::format("{} is encrypted, but this node has no data key", path.string()));
+  return false;
 }
 
 std::filesystem::path SegmentStore::GetSegmentPath(const std::string& id) const {

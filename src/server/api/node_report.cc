@@ -1,5 +1,6 @@
 #include "server/api/node_report.h"
 
+#include "common/encryption/state_encryption.h"
 #include "server/api/failure_copies.h"
 #include "server/api/link_probe.h"
 #include "server/api/worker_protocol.h"
@@ -10,6 +11,7 @@ const Method<std::string, LedgerState> kGetLedgerState{MakeWorkerMessageType("wo
 const Method<std::optional<std::string>, BatchSeeds> kGetBatchSeeds{
     MakeWorkerMessageType("worker.get_batch_seeds")};
 const Method<NoBody, std::string> kGetListenerFailure{MakeWorkerMessageType("worker.get_listener_failure")};
+const Method<NoBody, bool> kCheckEncryption{MakeWorkerMessageType("worker.check_encryption")};
 
 bool IsDiskAlmostFull(const std::filesystem::path& directory) {
   return std::filesystem::space(directory).available < kMinFreeDiskBytes;
@@ -25,6 +27,7 @@ void ServeNodeDescription(Transport& transport, const Federation& federation,
                                IsDiskAlmostFull(state_directory),
                                IsRenewalDue(certificate) ? GetCertificateExpiry(certificate) : 0};
       });
+  ServeMethod(transport, kCheckEncryption, [](NoBody) { return GetStateEncryption() != nullptr; });
   ServeLinkProbes(transport);
   if (transport.GetIdentity().GetPeer().role == Role::kWorker) ServeFailureCopies(transport, state_directory);
   ServeMethod(transport, kGetLedgerState, [&transport](const std::string& known_line) {

@@ -22,8 +22,11 @@ extern const Method<std::optional<std::string>, BatchSeeds> kGetBatchSeeds;
 // Why a worker could not bind its metrics port; empty if it could, or has none.
 extern const Method<NoBody, std::string> kGetListenerFailure;
 
-// Registers the handlers of kDescribeNode, kGetLedgerState, kGetBatchSeeds and ServeLinkProbes, and at a
-// worker that of ServeFailureCopies.
+// Whether a worker encrypts its state.
+extern const Method<NoBody, bool> kCheckEncryption;
+
+// Registers the handlers of kDescribeNode, kCheckEncryption, kGetLedgerState, kGetBatchSeeds and
+// ServeLinkProbes, and at a worker that of ServeFailureCopies.
 void ServeNodeDescription(Transport& transport, const Federation& federation,
                           const std::filesystem::path& state_directory);
 // The rows of the node's ledger: all, or those of one batch.

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "common/encryption/state_encryption.h"
 #include "common/threads.h"
 #include "server/api/node_report.h"
 #include "server/coordinator/outputs/release_history.h"
@@ -117,6 +118,29 @@ std::string VerifySnapshots(const CoordinatorContext& context, SnapshotReplicas&
     }
     return fmt::format("{}", fmt::join(problems, "; "));
   }));
+}
+
+// Nothing if no node encrypts its state. An unreachable worker has a diagnosis of its own.
+std::optional<Diagnosis> DiagnoseEncryption(const CoordinatorContext& context,
+                                            const std::vector<WorkerAddress>& workers) {
+  std::vector<std::string> encrypted_nodes;
+  std::vector<std::string> plaintext_nodes;
+  (GetStateEncryption() ? encrypted_nodes : plaintext_nodes)
+      .push_back(context.transport.GetIdentity().GetPeer().name);
+  for (const WorkerAddress& worker : workers) {
+    try {
+      (context.CallWorker(worker, kCheckEncryption, nullptr) ? encrypted_nodes : plaintext_nodes)
+          .push_back(worker.name);
+    } catch (const std::runtime_error& error) {
+      if (GetStateEncryption()) return Diagnosis{"encryption", false, error.what()};
+    }
+  }
+  if (encrypted_nodes.empty()) return std::nullopt;
+  if (plaintext_nodes.empty())
+    return Diagnosis{"encryption", true, fmt::format("enabled on {}", fmt::join(encrypted_nodes, ", "))};
+  return Diagnosis{"encryption", false,
+                   fmt::format("disabled on {}: copy encryption/data_key.toml there, and restart",
+                               fmt::join(plaintext_nodes, ", "))};
 }
 
 // `seeds` are those of the ledger that has `rows`.
@@ -247,9 +271,11 @@ std::vector<Diagnosis> DiagnoseOrganization(const CoordinatorContext& context, S
   if (std::ranges::all_of(std::span(diagnoses).subspan(first_index), &Diagnosis::is_healthy))
     std::ranges::move(DiagnoseWorkerLinks(context), std::back_inserter(diagnoses));
 
+  std::vector<WorkerAddress> healthy_workers;
   for (const WorkerAddress& worker : context.ListLiveWorkers()) {
     const auto diagnosis = std::ranges::find(diagnoses, "worker " + worker.name, &Diagnosis::subject);
     if (diagnosis == diagnoses.end() || !diagnosis->is_healthy) continue;
+    healthy_workers.push_back(worker);
     try {
       if (std::string failure = context.CallWorker(worker, kGetListenerFailure, nullptr); !failure.empty())
         diagnoses.push_back({"metrics of " + worker.name, false, std::move(failure)});
@@ -257,6 +283,8 @@ std::vector<Diagnosis> DiagnoseOrganization(const CoordinatorContext& context, S
       diagnoses.push_back({"metrics of " + worker.name, false, error.what()});
     }
   }
+  if (auto diagnosis = DiagnoseEncryption(context, healthy_workers))
+    diagnoses.push_back(std::move(*diagnosis));
 
   if (!context.log.IsReady()) return diagnoses;
   diagnoses.push_back(RunCheck(

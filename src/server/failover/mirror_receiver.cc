@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "common/crypto.h"
+#include "common/encryption/state_encryption.h"
 #include "server/failover/mirrored_files.h"
 
 namespace tercet {
@@ -37,7 +38,8 @@ MirrorInventory MirrorReceiver::OpenSession(uint64_t term) {
   GetSystemFileSystem().Sync(state_directory_);
   if (!log_store_) log_store_.emplace(state_directory_ / "log");
   MirrorInventory inventory{.session_id = session_id_,
-                            .committed = log_store_->GetMetadata().certificate.position};
+                            .committed = log_store_->GetMetadata().certificate.position,
+                            .is_encrypted = GetStateEncryption() != nullptr};
   for (const std::string& path : ListMirroredPaths(state_directory_))
     inventory.files[path] = ComputeFileDigest(state_directory_ / path);
   return inventory;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "common/encryption/state_encryption.h"
 #include "common/threads.h"
 #include "server/failover/mirrored_files.h"
 
@@ -125,7 +126,8 @@ void MirrorSender::CopyState(const LogReader& read_log, const std::stop_token& s
     const std::scoped_lock lock(mutex_);
     paths = ListMirroredPaths(state_directory_);
     for (const auto& [path, digest] : inventory.files) paths.insert(path);
-    session_ = Session{.id = inventory.session_id, .pending_paths = paths};
+    session_ =
+        Session{.id = inventory.session_id, .pending_paths = paths, .is_encrypted = inventory.is_encrypted};
   }
   bool is_open = true;
   const auto run_step = [&](const std::function<void(Session&)>& step) {
@@ -181,6 +183,9 @@ std::string MirrorSender::CheckTakeover() {
     throw EnvironmentError(fmt::format("{} lacks the current state: {}", passive_name,
                                        session_ || failure_.empty() ? "the copy is in progress" : failure_));
   }
+  if (GetStateEncryption() && !session_.value().is_encrypted)
+    throw EnvironmentError(fmt::format(
+        "{} does not encrypt its state: copy encryption/data_key.toml there, and restart", passive_name));
   return fmt::format("{} is active in term {}, and {} can take over", kVoterNames.at(election_.GetOwnIndex()),
                      leadership_.GetTerm(), passive_name);
 }

@@ -41,6 +41,7 @@ class MirrorSender {
     std::map<std::string, uint64_t> file_sizes;  // at the mirror
     uint64_t log_index = 0;                      // up to which the two logs are equal
     bool is_log_copied = false;
+    bool is_encrypted = false;
     bool is_current = false;
   };
 

@@ -79,8 +79,9 @@ struct MirrorInventory {
   std::string session_id;
   std::map<std::string, FileDigest> files;
   LogPosition committed;
+  bool is_encrypted = false;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MirrorInventory, session_id, files, committed)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MirrorInventory, session_id, files, committed, is_encrypted)
 
 // The header of kMirrorFile, whose payload has the bytes.
 struct FileUpdate {

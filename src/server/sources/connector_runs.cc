@@ -1,5 +1,6 @@
 #include "server/sources/connector_runs.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
@@ -8,8 +9,10 @@
 
 #include "common/child_process.h"
 #include "common/files.h"
+#include "common/random_access_file.h"
 #include "common/threads.h"
 #include "local/ingest/source_paths.h"
+#include "server/sources/connector_output.h"
 
 namespace tercet {
 namespace {
@@ -71,19 +74,19 @@ void SelectMirroredFiles(const fs::path& mirror_path, const fs::path& data_direc
   }
 }
 
-ConnectorResult WaitForResult(ChildProcess& process, const fs::path& directory,
+ConnectorResult WaitForResult(ChildProcess& process, ConnectorOutput& pipe, const fs::path& directory,
                               const std::stop_token& stop_token) {
-  const fs::path result_path = directory / "result.json";
-  while (SleepFor(kResultPollInterval, stop_token)) {
+  while (!stop_token.stop_requested()) {
     const std::optional<int> wait_status = process.PollWaitStatus();
-    if (fs::exists(result_path)) {
-      const nlohmann::json output = nlohmann::json::parse(ReadFile(result_path));
+    const bool has_received = pipe.ReceiveBytes(kResultPollInterval);
+    if (pipe.GetResult()) {
+      const nlohmann::json output = nlohmann::json::parse(*pipe.GetResult());
       auto result = output.get<ConnectorResult>();
       if (output.contains("mirror_path"))
         SelectMirroredFiles(output.at("mirror_path").get<std::string>(), directory / "data", result);
       return result;
     }
-    if (wait_status)
+    if (wait_status && !has_received)
       return {.error =
                   fmt::format("the source's command {} without a result", DescribeWaitStatus(*wait_status))};
   }
@@ -96,12 +99,15 @@ void RunConnector(const std::stop_token& stop_token, const nlohmann::json& input
   std::optional<ChildProcess> process;
   ConnectorResult result;
   try {
-    WriteFileAtomically(directory / "request.json", input.dump(), GetSystemFileSystem(),
-                        WriteMode::kTruncateOwnerOnly);
+    GetSystemFileSystem().CreateDirectories(directory);
+    // Not encrypted, since the connector has no key. It holds neither rows nor credentials.
+    OpenRawFile(directory / "request.json", O_WRONLY | O_CREAT | O_TRUNC, /*is_owner_only=*/true)
+        ->Append(input.dump());
+    ConnectorOutput pipe(directory / "output.pipe");
     auto command = input.at("declaration").at("command").get<std::vector<std::string>>();
     command.push_back(directory);
     // A library's diagnostics may quote a credential.
-    result = WaitForResult(process.emplace(command, "/dev/null"), directory, stop_token);
+    result = WaitForResult(process.emplace(command, "/dev/null"), pipe, directory, stop_token);
   } catch (const UserError& error) {
     result = {.error = error.what(), .is_user_error = true};
   } catch (const std::exception& error) {

@@ -8,6 +8,7 @@
 #include <cctype>
 
 #include "common/crypto.h"
+#include "common/encryption/encrypted_file.h"
 #include "common/error.h"
 
 namespace tercet {
@@ -51,7 +52,12 @@ std::optional<std::string> ChecksummedStore::ReadValue(const std::string& key) c
   const std::filesystem::path path = GetPath(key);
   std::unique_lock lock(mutex_);
   if (!file_system_.Exists(path)) return std::nullopt;
-  const std::string content = file_system_.ReadFile(path);
+  std::string content;
+  try {
+    content = file_system_.ReadFile(path);
+  } catch (const CorruptFileError&) {
+    content.clear();  // fails the checksum
+  }
   lock.unlock();
   std::string value = content.substr(content.find('\n') + 1);
   if (content.starts_with(MakeHeader(key, value))) return value;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "common/crypto.h"
+#include "common/encryption/state_encryption.h"
 #include "common/files.h"
 #include "local/task_database.h"
 #include "server/api/worker_protocol.h"
@@ -39,7 +41,18 @@ TableDefinition DecodeTable(const nlohmann::json& encoded) {
   return table;
 }
 
+nlohmann::json EncodeStateEncryption() {
+  const auto encryption = GetStateEncryption();
+  if (!encryption) return nullptr;
+  return {{"path_prefixes", encryption->path_prefixes}, {"data_key", EncodeHex(encryption->data_key)}};
+}
+
 nlohmann::json ReadSource(const nlohmann::json& request) {
+  if (const nlohmann::json& encryption = request.at("encryption"); !encryption.is_null()) {
+    SetStateEncryption(std::make_shared<const StateEncryption>(
+        StateEncryption{encryption.at("path_prefixes").get<std::vector<std::string>>(),
+                        DecodeHex(encryption.at("data_key").get<std::string>())}));
+  }
   auto options = request.at("options").get<InspectionOptions>();
   options.scratch_directory = request.at("scratch_directory");
   options.decodes_pages = true;
@@ -64,6 +77,7 @@ SourceFile ReadSourceInChild(const TableDefinition& table, const std::filesystem
                          {"path", path.string()},
                          {"csv_format", csv_format},
                          {"options", options},
+                         {"encryption", EncodeStateEncryption()},
                          {"scratch_directory", directory.GetPath().string()}},
                         {.cpu_time = cpu_time, .timeout = 10 * cpu_time})
         .get<SourceFile>();

@@ -137,7 +137,7 @@ fs::path SourceFileService::WriteChunk(const UploadChunk& chunk, std::string_vie
       GetUploadDirectory(chunk.upload_id) / fmt::format("{}-{}", chunk.file_index, chunk.file_name);
   fs::create_directories(path.parent_path());
   // A restart removes a partial upload. Continuing it would leave a gap.
-  const uint64_t stored_bytes = fs::exists(path) ? fs::file_size(path) : 0;
+  const uint64_t stored_bytes = fs::exists(path) ? GetSystemFileSystem().OpenForReading(path)->GetSize() : 0;
   if (stored_bytes != chunk.offset) {
     throw EnvironmentError(fmt::format("the upload of {} has {} bytes, but the chunk starts at {}",
                                        chunk.file_name, stored_bytes, chunk.offset));

@@ -112,7 +112,7 @@ uint64_t VerifyPageChecksums(TaskDatabase& database, const std::filesystem::path
       "num_values, total_uncompressed_size FROM parquet_metadata({}) WHERE num_values > 0",
       QuoteInputPath(path)));
   InputFileStream file(path);
-  const auto file_size = static_cast<int64_t>(std::filesystem::file_size(path));
+  const auto file_size = static_cast<int64_t>(GetSystemFileSystem().OpenForReading(path)->GetSize());
   int64_t data_end = 0;
   uint64_t uncompressed_byte_count = 0;
   for (const SqlRow& chunk : chunks.rows) {

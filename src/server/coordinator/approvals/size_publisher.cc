@@ -254,7 +254,9 @@ std::vector<std::optional<uint64_t>> SizePublisher::RunJob(const CatalogContent&
       }
     }
   });
-  const TemporaryDirectory directory;
+  const std::filesystem::path parent_directory = context_.state_directory / "incoming";  // may be encrypted
+  GetSystemFileSystem().CreateDirectories(parent_directory);
+  const TemporaryDirectory directory(parent_directory);
   const std::filesystem::path path = directory.GetPath() / "counts";
   try {
     CopyWorkerFile(context_.transport, context_.runtime.RunLocalJob(request, job_stop.get_token()).front(),
