@@ -44,6 +44,7 @@ struct Sharing {
     kTwoParty,    // each party of `rotation` holds one addend; the third party holds zero
     kOneParty,    // one party holds the cleartext; the others hold nothing
     kSplit,       // both parties of `rotation` hold one addend; the third party holds the other
+    kPairwise,    // each of the three pairs holds a two-party sharing; only a factor of products
   };
 
   Form form = Form::kReplicated;
@@ -64,6 +65,7 @@ struct Sharing {
   bool operator==(const Sharing&) const = default;
   bool IsReplicated() const { return form == Form::kReplicated; }
   bool IsOneParty() const { return form == Form::kOneParty; }
+  bool IsPairwise() const { return form == Form::kPairwise; }
   // The party that holds a value of Form::kOneParty.
   int GetHolder() const { return rotation.pairs[0]; }
 };
@@ -127,7 +129,9 @@ struct Permute {
 };
 // Converts the operand to the result's Sharing. A replicated result has fresh randomness. The operand of a
 // one-party result is an input of that party.
-struct Reshare {};
+struct Reshare {
+  bool has_indicators = false;  // the operand is a one-party arithmetic value whose rows are 0 or 1
+};
 struct Exchange {
   bool stays_known = false;
 };

@@ -77,6 +77,7 @@ class OperationEncoder {
   // A program has one seed, which its batch's log record fixes. Omitting it gives equal batches one plan
   // hash.
   void Encode(const operation::Checksums& checksums) { Encode(checksums.stream); }
+  void Encode(const operation::Reshare& reshare) { Encode(reshare.has_indicators); }
   void Encode(const operation::Load& load) { Encode(load.position); }
   void Encode(const operation::Sort& sort) { EncodeAll(sort.limit, sort.tolerance, sort.offset); }
   void Encode(const operation::SampleRows& sample) { EncodeAll(sample.interval, sample.seed); }

@@ -13,7 +13,7 @@ namespace tercet {
 namespace {
 
 // Changes whenever the same Program would lead to different messages.
-constexpr uint64_t kProtocolVersion = 2;
+constexpr uint64_t kProtocolVersion = 3;
 
 // Adds `count` partitions that have the same roles as `partition`.
 void AddStageTraffic(const Program& program, const Stage& stage, size_t partition, uint64_t count,

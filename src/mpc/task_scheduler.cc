@@ -23,7 +23,8 @@ TaskScheduler::TaskScheduler(const Program& program, const Stage& stage) : nodes
   for (const ValueId value : stage.exports) ++nodes_[FindOperationIndex(stage, value)].pending_use_count;
   for (uint32_t index = 0; index < nodes_.size(); ++index) {
     const Operation& operation = program.operations[stage.operations[index]];
-    nodes_[index].value_bytes = GetComponentBytes(operation) * (operation.sharing.IsReplicated() ? 2 : 1);
+    nodes_[index].value_bytes = GetComponentBytes(operation) *
+                                (operation.sharing.IsReplicated() || operation.sharing.IsPairwise() ? 2 : 1);
     if (!is_input[index]) DescribeNode(program, stage, index);
   }
   AssignLatestStartRounds();

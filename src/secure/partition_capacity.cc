@@ -2,19 +2,16 @@
 
 #include <algorithm>
 #include <bit>
-#include <cmath>
-#include <numbers>
 
 #include "common/security_parameters.h"
+#include "common/tail_bound.h"
 
 namespace tercet {
 
 size_t GetPartitionCapacity(uint64_t key_count, size_t partition_count, uint64_t keys_per_hash) {
-  // Bernstein's inequality. It needs only correctly rounded operations, so all machines agree.
-  const double exponent = std::numbers::ln2 * (kTableSecurityBits + std::bit_width(partition_count - 1)) *
-                          static_cast<double>(keys_per_hash);
   const double mean = static_cast<double>(key_count) / static_cast<double>(partition_count);
-  const double capacity = std::ceil(mean + exponent / 3 + std::sqrt(exponent * (exponent / 9 + 2 * mean)));
+  const double capacity = ComputeTailBound(mean, kTableSecurityBits + std::bit_width(partition_count - 1),
+                                           static_cast<double>(keys_per_hash));
   return std::max<size_t>(
       capacity < static_cast<double>(key_count) ? static_cast<size_t>(capacity) : key_count, 1);
 }

@@ -4,6 +4,7 @@
 
 #include "mpc/circuit_schedule.h"
 #include "mpc/protocols/builtin_circuits.h"
+#include "mpc/protocols/conversion.h"
 
 namespace tercet {
 namespace {
@@ -76,7 +77,7 @@ class BitRewriter {
     if (!operations_[value].Is<operation::RowSum>()) return false;
     const size_t sum_count = operations_[value].shape.row_count;
     const ValueId conversion = operations_[value].operands[0];
-    if (!IsConvertedBit(conversion) || use_counts_[conversion] > 2 ||
+    if (!IsSharedBit(conversion) || use_counts_[conversion] > 2 ||
         operations_[conversion].shape.row_count < kAddendCount * kAddendCount * sum_count ||
         operations_[conversion].shape.GetTotalRowCount() < kMinimumCountedRows)
       return false;
@@ -95,7 +96,7 @@ class BitRewriter {
     Operation& product = operations_[value];
     if (!IsProductOfTwo(product)) return false;
     const auto is_fusable = [&](ValueId operand) {
-      return IsConvertedBit(operand) &&
+      return IsSharedBit(operand) &&
              (HasOneUse(operand) || (use_counts_[operand] == 2 && mask_counts_[operand] == 2));
     };
     if (is_fusable(product.operands[1])) std::swap(product.operands[0], product.operands[1]);
@@ -119,17 +120,15 @@ class BitRewriter {
   bool HasOneUse(ValueId value) const { return value < use_counts_.size() && use_counts_[value] == 1; }
   ValueId GetBit(ValueId conversion) const { return operations_[conversion].operands[0]; }
 
-  bool IsConvertedBit(ValueId value) const {
-    const auto* conversion = std::get_if<operation::ToArithmetic>(&operations_[value].parameters);
-    return conversion != nullptr && !conversion->is_signed && operations_[GetBit(value)].bit_width == 1 &&
-           !operations_[value].sharing.IsOneParty();
+  bool IsSharedBit(ValueId value) const {
+    return IsConvertedBit(operations_, operations_[value]) && !operations_[value].sharing.IsOneParty();
   }
 
   std::optional<Mask> MatchMask(ValueId value) const {
     if (!IsProductOfTwo(operations_[value])) return std::nullopt;
     const std::vector<ValueId>& factors = operations_[value].operands;
-    if (IsConvertedBit(factors[0])) return Mask{factors[0], factors[1]};
-    return IsConvertedBit(factors[1]) ? std::optional(Mask{factors[1], factors[0]}) : std::nullopt;
+    if (IsSharedBit(factors[0])) return Mask{factors[0], factors[1]};
+    return IsSharedBit(factors[1]) ? std::optional(Mask{factors[1], factors[0]}) : std::nullopt;
   }
 
   ValueId Append(Operation operation) {

@@ -5,6 +5,7 @@
 
 #include "mpc/planning/known_values.h"
 #include "mpc/planning/plan_program.h"
+#include "mpc/protocols/conversion.h"
 #include "mpc/protocols/dispatch.h"
 
 namespace tercet {
@@ -72,7 +73,12 @@ class KnownValueIsolator {
 
   ValueId EmitReshare(ValueId source, const Sharing& sharing) {
     const Operation& model = result_.operations[source];
-    return Emit({operation::Reshare{}, {source}, model.kind, model.shape, model.bit_width, sharing});
+    return Emit({operation::Reshare{IsConvertedBit(result_.operations, model)},
+                 {source},
+                 model.kind,
+                 model.shape,
+                 model.bit_width,
+                 sharing});
   }
 
   // The form of `value` that `party` reads in cleartext. A party holds all factors of a permutation that it

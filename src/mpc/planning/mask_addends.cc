@@ -7,6 +7,7 @@
 #include <unordered_map>
 
 #include "mpc/planning/plan_program.h"
+#include "mpc/protocols/conversion.h"
 #include "mpc/protocols/dispatch.h"
 
 namespace tercet {
@@ -80,9 +81,7 @@ class MaskRewriter {
   }
 
   bool IsIndicator(ValueId value) const {
-    const Operation& source = operations_[SkipSharing(value)];
-    const auto* conversion = std::get_if<operation::ToArithmetic>(&source.parameters);
-    return conversion != nullptr && !conversion->is_signed && operations_[source.operands[0]].bit_width == 1;
+    return IsConvertedBit(operations_, operations_[SkipSharing(value)]);
   }
 
   std::optional<Mask> MatchMask(ValueId value) const {

@@ -118,6 +118,8 @@ Program PlanProgram(std::span<const Operation> operations, const std::vector<Val
   AssignFactorPairs(graph.operations);
   graph = AssignSharings(std::move(graph));
   AssignRingWidths(graph, ring_widths);  // of the new Reshare operations
+  rewrite(ShareFactorsPairwise);
+  AssignRingWidths(graph, ring_widths);
   AssignConversionAdders(graph.operations);
   Program program = CutStages(std::move(graph), output_tiers);
   ReduceInputSharings(program);

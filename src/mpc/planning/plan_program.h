@@ -45,6 +45,11 @@ void AssignFactorPairs(std::vector<Operation>& operations);
 // further permutations accept; a value is replicated where that is estimated to send the fewest bytes.
 OperationGraph AssignSharings(OperationGraph graph);
 
+// Gives the products of a converted bit and a replicated value a conversion to Sharing::Form::kPairwise,
+// where that is cheaper than replicating the bit. Needs sharings. The result is as for
+// ComposePermutationChains.
+bool ShareFactorsPairwise(std::vector<Operation>& operations);
+
 // Groups operations into stages, by tier (tiers.h), level, phase (assign_phases.h) and connected component,
 // and links the stages. Sets no estimates.
 Program CutStages(OperationGraph graph, const std::vector<uint32_t>& output_tiers);

@@ -1,6 +1,7 @@
 #include "mpc/protocols/conversion.h"
 
 #include "mpc/circuits/integer_circuits.h"
+#include "mpc/protocols/bit_sharing.h"
 #include "mpc/protocols/builtin_circuits.h"
 #include "mpc/protocols/circuit_evaluation.h"
 #include "mpc/protocols/reshare.h"
@@ -37,44 +38,50 @@ BitPlanes GetSenderAddend(const ArithmeticShares& value, const Sharing& source, 
   return TransposeToPlanes(sum, bit_width);
 }
 
-// With b the outsider's bit, c the pair's bit and r a mask: b XOR c = (b + r)(1 - 2c) + c - r(1 - 2c).
-Protocol<RingVector> ConvertPlanes(ProtocolContext& context, const BooleanShares& value, bool is_signed,
-                                   int pair, size_t ring_width) {
+// The pairs that get a two-party sharing of the result of `conversion`.
+std::vector<int> ListResultPairs(const Operation& conversion, size_t partition) {
+  if (conversion.sharing.IsPairwise()) return {0, 1, 2};
+  return {conversion.sharing.rotation.GetPair(partition)};
+}
+
+// With b the outsider's bit and c the pair's bit: b XOR c = b (1 - 2c) + c.
+Protocol<ArithmeticShares> ConvertPlanes(ProtocolContext& context, const Operation& conversion,
+                                         const BooleanShares& value) {
   const int party = context.GetParty();
-  const MaskedTransfer transfer = GetOutsiderTransfer(context.GetRoles(), pair);
   const size_t row_count = value.first.row_count;
+  const size_t ring_width = conversion.bit_width;
   const size_t plane_count = std::min(value.first.bit_width, ring_width);
-  std::optional<RandomStream> masks = context.DrawStream(transfer.GetMaskPair());
-  const auto generate_mask = [&](size_t plane) {
-    masks->substream = plane;
-    return GenerateVector<RingVector>(*masks, row_count, ring_width - plane);
-  };
-  if (party == transfer.sender) {
+  const bool is_signed = std::get<operation::ToArithmetic>(conversion.parameters).is_signed;
+  const std::vector<int> pairs = ListResultPairs(conversion, context.GetPartition());
+  std::array<std::vector<BitSharing>, kPartyCount> sharings;
+  for (const int pair : pairs) {
+    for (size_t plane = 0; plane < plane_count; ++plane)
+      sharings[pair].emplace_back(context, GetOutsiderTransfer(context.GetRoles(), pair), row_count,
+                                  ring_width - plane);
+    if (IsInPair(party, pair)) continue;
     BitPlanes bits = value.first;
     AddVector(bits, value.second);
-    for (size_t plane = 0; plane < plane_count; ++plane) {
-      RingVector masked = generate_mask(plane);
-      AddPlaneBits(masked, bits.GetPlane(plane));
-      context.SendVector(transfer.receiver, masked);
-    }
+    for (size_t plane = 0; plane < plane_count; ++plane) sharings[pair][plane].SendBits(bits.GetPlane(plane));
   }
   co_await context.AwaitRound();
-  RingVector sum = RingVector::MakeZeros(row_count, ring_width);
-  if (party == transfer.sender) co_return sum;
-  const bool is_receiver = party == transfer.receiver;
-  for (size_t plane = 0; plane < plane_count; ++plane) {
-    RingVector term = is_receiver
-                          ? context.ReceiveVector<RingVector>(transfer.sender, row_count, ring_width - plane)
-                          : generate_mask(plane);
-    const uint64_t* pair_bits = SelectComponent(value, party, pair).GetPlane(plane);
-    NegateRows(term, pair_bits);
-    if (is_receiver) AddPlaneBits(term, pair_bits);
-    const bool is_sign = is_signed && plane + 1 == value.first.bit_width;
-    // The bits that `term` lacks are shifted out of the ring, so widening it in place avoids a copy.
-    if (term.GetLimbCount() == sum.GetLimbCount()) term.bit_width = ring_width;
-    AddMultiple(sum, GetPowerOfTwo(plane) * (is_sign == is_receiver ? -1 : 1), term);
+  ArithmeticShares result;
+  for (const int pair : pairs) {
+    RingVector& sum = conversion.sharing.IsPairwise() ? SelectComponent(result, party, pair) : result.first;
+    if (IsInPair(party, pair) || !conversion.sharing.IsPairwise())
+      sum = RingVector::MakeZeros(row_count, ring_width);
+    if (!IsInPair(party, pair)) continue;
+    for (size_t plane = 0; plane < plane_count; ++plane) {
+      RingVector term = sharings[pair][plane].ReceiveAddend();
+      const uint64_t* pair_bits = SelectComponent(value, party, pair).GetPlane(plane);
+      NegateRows(term, pair_bits);
+      if (party == pair) AddPlaneBits(term, pair_bits);
+      const bool is_sign = is_signed && plane + 1 == value.first.bit_width;
+      // The bits that `term` lacks are shifted out of the ring, so widening it in place avoids a copy.
+      if (term.GetLimbCount() == sum.GetLimbCount()) term.bit_width = ring_width;
+      AddMultiple(sum, GetPowerOfTwo(plane) * (is_sign ? -1 : 1), term);
+    }
   }
-  co_return sum;
+  co_return result;
 }
 
 Protocol<RingVector> ConvertWithAdder(ProtocolContext& context, const BooleanShares& value,
@@ -102,15 +109,17 @@ Protocol<RingVector> ConvertWithAdder(ProtocolContext& context, const BooleanSha
 
 ProtocolCost DeclareConversion(RoleAssignment roles, size_t value_width, const Operation& conversion,
                                const CircuitSchedule* adder) {
-  const MaskedTransfer transfer =
-      GetOutsiderTransfer(roles, conversion.sharing.rotation.GetPair(roles.partition));
   const size_t row_count = conversion.shape.row_count;
   ProtocolCost cost{.round_count = 1};
-  if (adder != nullptr) cost.AddCost(DeclareCircuit(roles, *adder, row_count));
-  const size_t message_count = adder != nullptr ? 1 : std::min(value_width, conversion.bit_width);
-  for (size_t plane = 0; plane < message_count; ++plane) {
-    cost.AddMessage(transfer.sender, transfer.receiver,
-                    GetPackedSize(row_count, conversion.bit_width - plane));
+  for (const int pair : ListResultPairs(conversion, roles.partition)) {
+    const MaskedTransfer transfer = GetOutsiderTransfer(roles, pair);
+    if (adder != nullptr) {
+      cost.AddCost(DeclareCircuit(roles, *adder, row_count));
+      cost.AddMessage(transfer.sender, transfer.receiver, GetPackedSize(row_count, conversion.bit_width));
+      continue;
+    }
+    for (size_t plane = 0; plane < std::min(value_width, conversion.bit_width); ++plane)
+      cost.AddCost(DeclareBitSharing(transfer, row_count, conversion.bit_width - plane));
   }
   return cost;
 }
@@ -125,6 +134,11 @@ RingVector ConvertPlanesToRows(const BitPlanes& value, bool is_signed, size_t ri
 }
 
 }  // namespace
+
+bool IsConvertedBit(std::span<const Operation> operations, const Operation& operation) {
+  const auto* conversion = std::get_if<operation::ToArithmetic>(&operation.parameters);
+  return conversion != nullptr && !conversion->is_signed && operations[operation.operands[0]].bit_width == 1;
+}
 
 std::shared_ptr<const CircuitSchedule> ChooseConversionAdder(size_t value_width,
                                                              const Operation& conversion) {
@@ -216,15 +230,12 @@ ProtocolCost ToArithmeticKernel::DeclareCost(const OperationInstance& instance) 
 
 Protocol<Shares> ToArithmeticKernel::Evaluate(ProtocolContext& context, const Operation& operation,
                                               Operands operands) const {
-  const auto& [is_signed, adder] = std::get<Parameters>(operation.parameters);
+  const CircuitSchedule* adder = std::get<Parameters>(operation.parameters).adder.get();
   const BooleanShares& value = operands[0].GetShares<BitPlanes>();
+  if (adder == nullptr) co_return co_await ConvertPlanes(context, operation, value);
   const int pair = operation.sharing.rotation.GetPair(context.GetPartition());
   ArithmeticShares result;
-  if (adder) {
-    result.first = co_await ConvertWithAdder(context, value, *adder, pair, operation.bit_width);
-  } else {
-    result.first = co_await ConvertPlanes(context, value, is_signed, pair, operation.bit_width);
-  }
+  result.first = co_await ConvertWithAdder(context, value, *adder, pair, operation.bit_width);
   co_return result;
 }
 

@@ -8,6 +8,9 @@
 
 namespace tercet {
 
+// Whether `operation` converts one unsigned plane of `operations`, so that its rows are 0 or 1.
+bool IsConvertedBit(std::span<const Operation> operations, const Operation& operation);
+
 // The adder that makes `conversion` cheapest in bytes and rounds together, or null.
 std::shared_ptr<const CircuitSchedule> ChooseConversionAdder(size_t value_width, const Operation& conversion);
 
@@ -27,9 +30,10 @@ class AddendsKernel final : public Kernel, public CleartextForm {
 };
 
 // Without an adder: the outsider knows the XOR of two components of each bit and shares it arithmetically;
-// the pair knows the third and applies it locally. Plane i costs ring_width - i bits per row, in one round.
-// With an adder: the parties add a mask that one member of the pair knows, and open the sum, which is
-// uniform, to the other member. That costs the adder, ring_width bits per row and one more round.
+// the pair knows the third and applies it locally. Plane i costs a BitSharing in ring_width - i bits, or
+// three for a pairwise result, in one round. With an adder: the parties add a mask that one member of the
+// pair knows, and open the sum, which is uniform, to the other member. That costs the adder, ring_width bits
+// per row and one more round.
 class ToArithmeticKernel final : public Kernel, public CleartextForm {
  public:
   using Parameters = operation::ToArithmetic;

@@ -1,6 +1,7 @@
 #include "mpc/protocols/one_party.h"
 
 #include "common/error.h"
+#include "mpc/protocols/bit_sharing.h"
 #include "mpc/protocols/permute.h"
 #include "mpc/protocols/reshare.h"
 
@@ -40,6 +41,35 @@ Protocol<Shares> ShareVector(ProtocolContext& context, const Operation& operatio
   co_return shares;
 }
 
+// Like ShareVector, for rows that are 0 or 1.
+Protocol<Shares> ShareIndicators(ProtocolContext& context, const Operation& operation, Operand operand) {
+  const int party = context.GetParty();
+  const int sender = operand.definition->sharing.GetHolder();
+  const MaskedTransfer transfer{sender, ChooseExplicitReceiver(context.GetRoles(), operation, sender)};
+  const BitSharing sharing(context, transfer, operation.shape.row_count, operation.bit_width);
+  ArithmeticShares shares;
+  if (party == sender) {
+    const RingVector& indicators = operand.GetShares<RingVector>().first;
+    RingVector& addend = SelectComponent(shares, party, GetPairOf(sender, transfer.receiver));
+    RingVector& remainder = SelectComponent(shares, party, transfer.GetMaskPair());
+    addend = sharing.SendBits(TransposeToPlanes(indicators, 1).GetPlane(0));
+    remainder = TruncateVector(indicators, operation.bit_width);
+    SubtractVector(remainder, addend);
+  }
+  co_await context.AwaitRound();
+  if (party != sender) {
+    SelectComponent(shares, party, GetPairOf(sender, party)) = sharing.ReceiveAddend();
+    SelectComponent(shares, party, GetPreviousParty(sender)) =
+        RingVector::MakeZeros(operation.shape.row_count, operation.bit_width);
+  }
+  co_return shares;
+}
+
+bool HasIndicators(const Operation& operation) {
+  const auto* reshare = std::get_if<operation::Reshare>(&operation.parameters);
+  return reshare != nullptr && reshare->has_indicators;
+}
+
 // The first factor is uniform, and so hides the permutation from the receiver of the second.
 Protocol<Shares> SharePlacement(ProtocolContext& context, const Operation& placement, Operand destinations) {
   const int party = context.GetParty();
@@ -73,14 +103,20 @@ Protocol<Shares> SharePlacement(ProtocolContext& context, const Operation& place
 Protocol<Shares> ShareFromOneParty(ProtocolContext& context, const Operation& operation, Operand operand) {
   if (operation.kind == ShareKind::kPermutation) return SharePlacement(context, operation, operand);
   if (operation.kind == ShareKind::kBoolean) return ShareVector<BitPlanes>(context, operation, operand);
+  if (HasIndicators(operation)) return ShareIndicators(context, operation, operand);
   return ShareVector<RingVector>(context, operation, operand);
 }
 
 ProtocolCost DeclareShareFromOneParty(const OperationInstance& instance) {
   const int sender = instance.GetOperand(0).sharing.GetHolder();
   ProtocolCost cost{.round_count = 1};
-  cost.AddMessage(sender, ChooseExplicitReceiver(instance.roles, instance.GetOperation(), sender),
-                  instance.GetResultSize());
+  const Operation& operation = instance.GetOperation();
+  const int receiver = ChooseExplicitReceiver(instance.roles, operation, sender);
+  if (HasIndicators(operation)) {
+    cost.AddCost(DeclareBitSharing({sender, receiver}, operation.shape.row_count, operation.bit_width));
+  } else {
+    cost.AddMessage(sender, receiver, instance.GetResultSize());
+  }
   return cost;
 }
 

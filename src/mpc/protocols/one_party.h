@@ -1,5 +1,6 @@
-// The two protocols by which a computing party shares a value that it holds in cleartext. Each sends one word
-// per row, masked by a stream that the receiver does not know, so nothing is revealed.
+// The protocols by which a computing party shares a value that it holds in cleartext. Each sends one word
+// per row, masked by a stream that the receiver does not know, so nothing is revealed. Indicators cost only a
+// BitSharing.
 #pragma once
 
 #include "mpc/protocols/kernel.h"

@@ -1,5 +1,6 @@
 #include "mpc/protocols/products.h"
 
+#include "mpc/protocols/bit_sharing.h"
 #include "mpc/protocols/reshare.h"
 
 namespace tercet {
@@ -24,7 +25,10 @@ Shares ProductsKernel::Compute(ProtocolContext& /*context*/, const Operation& op
     const ArithmeticShares& left = operands[is_first_split ? i + 1 : i].GetShares<RingVector>();
     const Operand& right_operand = operands[is_first_split ? i : i + 1];
     const ArithmeticShares& right = right_operand.GetShares<RingVector>();
-    if (right_operand.definition->sharing.IsReplicated()) {
+    if (operands[i].definition->sharing.IsPairwise() || operands[i + 1].definition->sharing.IsPairwise()) {
+      AddRowProducts(sum, left.first, right.first);
+      AddRowProducts(sum, left.second, right.second);
+    } else if (right_operand.definition->sharing.IsReplicated()) {
       AddCrossProducts(sum, left.first, left.second, right.first, right.second);
     } else {
       AddRowProducts(sum, left.first, right.first);
@@ -66,10 +70,11 @@ Shares MaskPlanesKernel::ComputeCleartext(ProtocolContext& /*context*/, const Op
 ProtocolCost BitProductKernel::DeclareCost(const OperationInstance& instance) const {
   const MaskedTransfer transfer = GetOutsiderTransfer(
       instance.roles, instance.GetOperation().sharing.rotation.GetPair(instance.roles.partition));
-  const uint64_t vector_size =
-      GetPackedSize(instance.GetOperand(0).shape.row_count, instance.GetOperation().bit_width);
+  const size_t row_count = instance.GetOperand(0).shape.row_count;
+  const size_t ring_width = instance.GetOperation().bit_width;
   ProtocolCost cost{.round_count = 1};
-  cost.AddMessage(transfer.sender, transfer.receiver, 2 * vector_size);
+  cost.AddCost(DeclareBitSharing(transfer, row_count, ring_width));
+  cost.AddMessage(transfer.sender, transfer.receiver, GetPackedSize(row_count, ring_width));
   return cost;
 }
 
@@ -85,30 +90,28 @@ Protocol<Shares> BitProductKernel::Evaluate(ProtocolContext& context, const Oper
   const MaskedTransfer transfer = GetOutsiderTransfer(context.GetRoles(), pair);
   const size_t row_count = bit.first.row_count;
   const size_t ring_width = operation.bit_width;
-  RingVector bit_share = RingVector::MakeZeros(row_count, ring_width);
-  RingVector product_share = bit_share;
+  const BitSharing bit_sharing(context, transfer, row_count, ring_width);
+  const std::optional<RandomStream> mask = context.DrawStream(transfer.GetMaskPair());
+  RingVector product_share = RingVector::MakeZeros(row_count, ring_width);
+  if (party == transfer.GetHelper()) SubtractMask(product_share, mask.value());
   if (party == transfer.sender) {
     BitPlanes own_bit = bit.first;
     AddVector(own_bit, bit.second);
-    AddPlaneBits(bit_share, own_bit.GetPlane(0));
-    AddRowProducts(product_share, bit_share, value.first);
-    AddRowProducts(product_share, bit_share, value.second);
-  }
-  for (RingVector* share : {&product_share, &bit_share}) {
-    const std::optional<RandomStream> mask = context.DrawStream(transfer.GetMaskPair());
-    if (party == transfer.GetHelper()) SubtractMask(*share, mask.value());
-    if (party != transfer.sender) continue;
-    AddMask(*share, mask.value());
-    context.SendVector(transfer.receiver, *share);
+    bit_sharing.SendBits(own_bit.GetPlane(0));
+    RingVector indicators = RingVector::MakeZeros(row_count, ring_width);
+    AddPlaneBits(indicators, own_bit.GetPlane(0));
+    AddRowProducts(product_share, indicators, value.first);
+    AddRowProducts(product_share, indicators, value.second);
+    AddMask(product_share, mask.value());
+    context.SendVector(transfer.receiver, product_share);
   }
   co_await context.AwaitRound();
 
   RingVector sum = RingVector::MakeZeros(operation.shape.row_count, ring_width);
   if (party == transfer.sender) co_return ArithmeticShares{std::move(sum), {}};
-  if (party == transfer.receiver) {
+  const RingVector bit_share = bit_sharing.ReceiveAddend();
+  if (party == transfer.receiver)
     product_share = context.ReceiveVector<RingVector>(transfer.sender, row_count, ring_width);
-    bit_share = context.ReceiveVector<RingVector>(transfer.sender, row_count, ring_width);
-  }
   const uint64_t* pair_bits = SelectComponent(bit, party, pair).GetPlane(0);
   AddRowProducts(product_share, bit_share, SelectComponent(value, party, pair));
   NegateRows(product_share, pair_bits);

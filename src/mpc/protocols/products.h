@@ -8,6 +8,7 @@ namespace tercet {
 
 // A sum of any number of products of replicated values (Araki et al., CCS 2016). One factor of a product
 // may be split, if its third party has shared the other factor, of which the pair's component is then zero.
+// One factor may instead be pairwise: each pair multiplies its sharing by its component of the other factor.
 class ProductsKernel final : public LocalKernel, public CleartextForm {
  public:
   using Parameters = operation::Products;
@@ -34,8 +35,8 @@ class MaskPlanesKernel final : public LocalKernel, public CleartextForm {
   Shares Compute(ProtocolContext& context, const Operation& operation, Operands operands) const override;
 };
 
-// The product of a Boolean bit and an arithmetic value. Reveals nothing. Two words per row of the operands,
-// one round.
+// The product of a Boolean bit and an arithmetic value. Reveals nothing. One word per row of the operands and
+// a BitSharing, one round.
 class BitProductKernel final : public Kernel {
  public:
   using Parameters = operation::BitProduct;

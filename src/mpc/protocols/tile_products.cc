@@ -28,9 +28,14 @@ Shares BandProductsKernel::Compute(ProtocolContext& /*context*/, const Operation
   const size_t tile_height = std::get<Parameters>(operation.parameters).tile_height;
   const ArithmeticShares& left = operands[0].GetShares<RingVector>();
   const ArithmeticShares& right = operands[1].GetShares<RingVector>();
+  RingVector products = RingVector::MakeZeros(operation.shape.row_count, operation.bit_width);
+  if (operands[0].definition->sharing.IsPairwise() || operands[1].definition->sharing.IsPairwise()) {
+    AddBandProducts(products, left.first, right.first, tile_height);
+    AddBandProducts(products, left.second, right.second, tile_height);
+    return ArithmeticShares{std::move(products), {}};
+  }
   RingVector right_sum = TruncateVector(right.first, operation.bit_width);
   AddVector(right_sum, right.second);
-  RingVector products = RingVector::MakeZeros(operation.shape.row_count, operation.bit_width);
   AddBandProducts(products, left.first, right_sum, tile_height);
   AddBandProducts(products, left.second, right.first, tile_height);
   return ArithmeticShares{std::move(products), {}};
