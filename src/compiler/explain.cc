@@ -53,6 +53,27 @@ std::vector<StageSummary> SummarizeStages(const BatchPlan& plan) {
   return summaries;
 }
 
+// The padded keys that other owners send to the builders of hybrid indexes. Each column has whole limbs.
+uint64_t CountKeyBytes(const BatchPlan& plan) {
+  std::set<size_t> used_indexes;
+  for (const ValueId value : ListInputs(plan.program)) {
+    const size_t input_id = std::get<operation::Input>(plan.program.operations[value].parameters).input_id;
+    if (const auto* input = std::get_if<IndexInput>(&plan.inputs[input_id]))
+      used_indexes.insert(input->index);
+  }
+  uint64_t byte_count = 0;
+  for (const size_t index : used_indexes) {
+    for (const HybridIndex::Part& part : plan.hybrid_indexes[index].parts) {
+      const RowLayout& layout = plan.layouts[part.layout];
+      if (layout.owner == plan.hybrid_indexes[index].organization) continue;
+      for (const size_t bit_width : part.bit_widths)
+        byte_count += layout.shape.GetTotalRowCount() * ClearColumn::MakeZeros(1, bit_width).limbs.size() *
+                      sizeof(uint64_t);
+    }
+  }
+  return byte_count;
+}
+
 std::string FormatCost(const QueryCost& cost) {
   return fmt::format("{} shared rows, {}, {} rounds", cost.shared_rows, FormatBytes(cost.bytes), cost.rounds);
 }
@@ -148,12 +169,16 @@ std::string FormatPlanText(const Catalog& catalog, const BatchPlan& plan, const 
                     queries.size() <= 1 ? fmt::format("{}", fmt::join(queries, ""))
                                         : fmt::format("{} and {} more", queries.front(), queries.size() - 1));
   }
-  return text + fmt::format("\nBatch: {}\nPlan hash: {}\n", FormatCost(plan.cost), plan.hash);
+  text += fmt::format("\nBatch: {}\n", FormatCost(plan.cost));
+  if (const uint64_t key_bytes = CountKeyBytes(plan); key_bytes > 0)
+    text += fmt::format("Keys to index builders: {} more\n", FormatBytes(key_bytes));
+  return text + fmt::format("Plan hash: {}\n", plan.hash);
 }
 
 std::string FormatPlanJson(const Catalog& catalog, const BatchPlan& plan, const AdviceByQuery& advice) {
   Json result = ConvertCost(plan.cost);
-  result.update({{"plan_hash", plan.hash},
+  result.update({{"key_bytes", CountKeyBytes(plan)},
+                 {"plan_hash", plan.hash},
                  {"recipient", plan.recipient},
                  {"queries", Json::array()},
                  {"stages", Json::array()}});
