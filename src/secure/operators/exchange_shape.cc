@@ -8,9 +8,9 @@ namespace {
 // A target partition receives about this many times the rows of a key index's partition, before padding.
 // Fewer target partitions have larger subpartitions, which need less padding.
 constexpr uint64_t kTargetPartitionRatio = 8;
-// With thousands of source partitions, a target grows up to this ratio to receive this many rows of each.
+// With hundreds of source partitions, a target grows up to this ratio to receive this many rows of each.
 constexpr uint64_t kMaxTargetPartitionRatio = 24;
-constexpr uint64_t kRowsPerSourcePartition = 512;
+constexpr uint64_t kRowsPerSourcePartition = 2048;
 
 }  // namespace
 
