@@ -10,7 +10,6 @@
 #include <CLI/CLI.hpp>
 #include <map>
 
-#include "common/threads.h"
 #include "mpc/input_sharing.h"
 #include "mpc/task_evaluator.h"
 #include "runtime/execution/speed_monitor.h"

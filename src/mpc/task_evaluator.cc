@@ -58,7 +58,8 @@ class TaskEvaluator::State {
         task_(std::move(task)),
         scheduler_(program, stage_),
         input_indexes_(stage_.operations.size()),
-        values_(stage_.operations.size()) {
+        values_(stage_.operations.size()),
+        factor_products_(stage_.operations.size()) {
     for (size_t i = 0; i < stage_.inputs.size(); ++i) {
       input_indexes_[FindOperationIndex(stage_, stage_.inputs[i].value)] = i;
     }
@@ -108,8 +109,9 @@ class TaskEvaluator::State {
       return;
     }
     std::vector<Operand> operands;
+    operands.reserve(scheduler_.GetOperands(index).size());
     for (const uint32_t operand : scheduler_.GetOperands(index))
-      operands.push_back({&GetDefinition(operand), &values_[operand]});
+      operands.push_back({&GetDefinition(operand), &values_[operand], &factor_products_[operand]});
     RunningOperation& operation =
         running_.emplace_back(index,
                               ProtocolContext(task_, buffers_, stage_.operations[index],
@@ -128,7 +130,10 @@ class TaskEvaluator::State {
 
   void StoreValue(uint32_t index, Shares shares) {
     values_[index] = std::move(shares);
-    for (const uint32_t released : scheduler_.CompleteOperation(index)) values_[released] = Shares();
+    for (const uint32_t released : scheduler_.CompleteOperation(index)) {
+      values_[released] = Shares();
+      factor_products_[released] = Permutation();
+    }
   }
 
   const Program& program_;
@@ -137,6 +142,7 @@ class TaskEvaluator::State {
   TaskScheduler scheduler_;
   std::vector<std::optional<size_t>> input_indexes_;
   std::vector<Shares> values_;
+  std::vector<Permutation> factor_products_;
   RoundBuffers buffers_;
   std::list<RunningOperation> running_;  // in the order of their payloads
   TaskStatistics statistics_;

@@ -16,6 +16,9 @@ namespace tercet {
 struct Operand {
   const Operation* definition = nullptr;
   const Shares* shares = nullptr;
+  // Caches the product of a permutation's factors at its supplier, as long as `shares` lives. Initially
+  // empty.
+  Permutation* factor_product = nullptr;
 
   template <typename Component>
   const PartyShares<Component>& GetShares() const {

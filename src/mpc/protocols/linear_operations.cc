@@ -4,6 +4,7 @@
 
 #include "common/error.h"
 #include "mpc/protocols/reshare.h"
+#include "mpc/vectors/strided_rows.h"
 
 namespace tercet {
 namespace {
@@ -25,6 +26,10 @@ void CopySegment(Vector& target, size_t target_row, const Vector& source, const 
       CopyRows(target, target_row + row, source, segment.start, std::min(run_length, segment.count - row));
     }
     return;
+  }
+  if (const StridedRows rows{segment.count, segment.start, segment.stride, segment.repeat};
+      segment.count >= kMinimumRunLength && segment.period >= segment.count && HasStridedKernel(rows)) {
+    return CopyStridedRows(target, target_row, source, rows);
   }
   constexpr size_t kRepeatedRunLength = 2048;
   if (segment.stride == 0 && segment.period_stride == 0 && segment.count > kRepeatedRunLength) {

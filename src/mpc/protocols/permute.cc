@@ -87,18 +87,27 @@ Protocol<Shares> PermuteShares(ProtocolContext& context, const Operation& operat
 }
 
 // The supplier of a permutation holds both of its factors.
+const Permutation& GetCleartextPermutation(const ProtocolContext& context, const Operand& operand) {
+  const PermutationShares& factors = operand.GetShares<Permutation>();
+  if (operand.definition->sharing.IsOneParty()) return factors.first;
+  if (operand.factor_product->empty()) {
+    const std::vector<int> pairs = ListFactorPairs(*operand.definition, context.GetPartition());
+    *operand.factor_product = ComposePermutations(SelectComponent(factors, context.GetParty(), pairs[0]),
+                                                  SelectComponent(factors, context.GetParty(), pairs[1]));
+  }
+  return *operand.factor_product;
+}
+
 template <typename Vector>
 Shares PermuteCleartext(const ProtocolContext& context, const Operation& operation, Operands operands) {
-  const PermutationShares& factors = operands[0].GetShares<Permutation>();
-  const std::vector<int> pairs = ListFactorPairs(*operands[0].definition, context.GetPartition());
-  const Permutation permutation =
-      operands[0].definition->sharing.IsOneParty()
-          ? factors.first
-          : ComposePermutations(SelectComponent(factors, context.GetParty(), pairs[0]),
-                                SelectComponent(factors, context.GetParty(), pairs[1]));
-  const Vector value = TruncateVector(operands[1].GetShares<Vector>().first, operation.bit_width);
-  return PartyShares<Vector>{
-      IsInverse(operation) ? ScatterRows(value, permutation) : GatherRows(value, permutation), {}};
+  const Permutation& permutation = GetCleartextPermutation(context, operands[0]);
+  const auto permute_rows = [&](const Vector& value) {
+    return PartyShares<Vector>{
+        IsInverse(operation) ? ScatterRows(value, permutation) : GatherRows(value, permutation), {}};
+  };
+  const Vector& value = operands[1].GetShares<Vector>().first;
+  return value.bit_width == operation.bit_width ? permute_rows(value)
+                                                : permute_rows(TruncateVector(value, operation.bit_width));
 }
 
 }  // namespace

@@ -2,73 +2,76 @@
 
 #include <fmt/format.h>
 
+#include <array>
+#include <utility>
+
 #include "common/encoding.h"
 #include "common/error.h"
 
 namespace tercet {
 namespace {
 
-// A value of this many bits lies within one unaligned word, at any bit position.
-constexpr size_t kMaxSingleWordBits = 56;
+// Eight strings fill whole bytes, so the positions within such a group are compile-time constants.
+constexpr size_t kGroupSize = 8;
+constexpr size_t kMaxShortBits = 128;
 
-// The leading strings, a multiple of 8, that can be accessed in whole words without passing the buffer's end.
+// The leading strings, in whole groups, that can be accessed in whole words without passing the buffer's end.
 size_t CountFastStrings(size_t string_count, size_t bit_count) {
-  if (bit_count == 0 || bit_count > 128) return 0;
-  return (string_count - std::min(string_count, 128 / bit_count + 1)) / 8 * 8;
+  if (bit_count == 0 || bit_count > kMaxShortBits) return 0;
+  return (string_count - std::min(string_count, 128 / bit_count + 1)) / kGroupSize * kGroupSize;
 }
 
-// Has no branch that depends on the position. Overwrites up to 8 bytes after the strings.
-template <size_t kWordCount>
-void PackShortStrings(const uint64_t* words, size_t string_count, size_t bit_count, uint8_t* bytes) {
-  const size_t last_bit_count = bit_count - 64 * (kWordCount - 1);
-  const uint64_t last_mask = UINT64_MAX >> (64 - last_bit_count);
-  uint64_t pending = 0;
-  size_t pending_count = 0;  // below 8
-  const auto write_bits = [&](uint64_t value, size_t count) {
-    pending |= value << pending_count;
-    std::memcpy(bytes, &pending, sizeof(pending));
-    pending_count += count;
-    bytes += pending_count / 8;
-    pending >>= pending_count & ~size_t{7};
-    pending_count %= 8;
-  };
-  for (size_t i = 0; i < string_count; ++i, words += kWordCount) {
-    if constexpr (kWordCount == 2) {
-      pending |= words[0] << pending_count;
-      std::memcpy(bytes, &pending, sizeof(pending));
-      bytes += sizeof(pending);
-      pending = words[0] >> 1 >> (63 - pending_count);
+// Overwrites up to 8 bytes after the strings.
+template <size_t kBitCount>
+void PackShortStrings(const uint64_t* __restrict words, size_t string_count, uint8_t* __restrict bytes) {
+  constexpr size_t kWordCount = (kBitCount + 63) / 64;
+  for (; string_count > 0; string_count -= kGroupSize, words += kGroupSize * kWordCount, bytes += kBitCount) {
+    uint64_t pending = 0;
+#pragma GCC unroll 16
+    for (size_t i = 0; i < kGroupSize * kWordCount; ++i) {
+      const size_t position = i / kWordCount * kBitCount + i % kWordCount * 64;
+      const size_t count = std::min<size_t>(64, kBitCount - i % kWordCount * 64);
+      const uint64_t value = words[i] & UINT64_MAX >> (64 - count);
+      pending |= value << position % 64;
+      if (position % 64 + count < 64) continue;
+      std::memcpy(bytes + position / 64 * 8, &pending, sizeof(pending));
+      pending = value >> 1 >> (63 - position % 64);
     }
-    const uint64_t last = words[kWordCount - 1] & last_mask;
-    if (last_bit_count <= kMaxSingleWordBits) {
-      write_bits(last, last_bit_count);
-    } else {
-      write_bits(last & UINT32_MAX, 32);
-      write_bits(last >> 32, last_bit_count - 32);
-    }
+    std::memcpy(bytes + kBitCount / 8 * 8, &pending, sizeof(pending));
   }
 }
 
 // Reads up to 9 bytes after the strings.
-template <size_t kWordCount>
-void UnpackShortStrings(const uint8_t* bytes, size_t string_count, size_t bit_count, uint64_t* words) {
-  const bool is_last_short = bit_count - 64 * (kWordCount - 1) <= kMaxSingleWordBits;
-  for (size_t i = 0, position = 0; i < string_count; ++i, position += bit_count) {
-    for (size_t word = 0; word < kWordCount; ++word) {
-      const uint8_t* const source = bytes + position / 8 + 8 * word;
-      uint64_t value = DecodeFixed<uint64_t>(source) >> position % 8;
-      if (word + 1 < kWordCount || !is_last_short) value |= uint64_t{source[8]} << 1 << (63 - position % 8);
-      words[i * kWordCount + word] = value;
+template <size_t kBitCount>
+void UnpackShortStrings(const uint8_t* __restrict bytes, size_t string_count, uint64_t* __restrict words) {
+  constexpr size_t kWordCount = (kBitCount + 63) / 64;
+  for (; string_count > 0; string_count -= kGroupSize, words += kGroupSize * kWordCount, bytes += kBitCount) {
+#pragma GCC unroll 16
+    for (size_t i = 0; i < kGroupSize * kWordCount; ++i) {
+      const size_t position = i / kWordCount * kBitCount + i % kWordCount * 64;
+      const size_t count = std::min<size_t>(64, kBitCount - i % kWordCount * 64);
+      words[i] = DecodeFixed<uint64_t>(bytes + position / 8) >> position % 8;
+      if (position % 8 + count > 64)
+        words[i] |= uint64_t{bytes[position / 8 + 8]} << 1 << (63 - position % 8);
     }
   }
 }
+
+struct ShortStringCodec {
+  decltype(&PackShortStrings<1>) pack;
+  decltype(&UnpackShortStrings<1>) unpack;
+};
+
+// Element i is for strings of i + 1 bits.
+constexpr auto kShortStringCodecs = []<size_t... kIndexes>(std::index_sequence<kIndexes...>) {
+  return std::array{ShortStringCodec{PackShortStrings<kIndexes + 1>, UnpackShortStrings<kIndexes + 1>}...};
+}(std::make_index_sequence<kMaxShortBits>());
 
 // Both layouts are `string_count` bit strings of `bit_count` bits, each padded to whole words.
 void PackStrings(const uint64_t* words, size_t string_count, size_t bit_count, std::span<uint8_t> bytes) {
   Check(bytes.size() == GetPackedSize(string_count, bit_count), "the buffer does not have the packed size");
   const size_t fast_count = CountFastStrings(string_count, bit_count);
-  if (fast_count > 0)
-    (bit_count <= 64 ? PackShortStrings<1> : PackShortStrings<2>)(words, fast_count, bit_count, bytes.data());
+  if (fast_count > 0) kShortStringCodecs[bit_count - 1].pack(words, fast_count, bytes.data());
   BitWriter writer(bytes.data() + fast_count * bit_count / 8);
   const size_t stride = (bit_count + 63) / 64;
   for (size_t i = fast_count; i < string_count; ++i) writer.WriteBits(words + i * stride, bit_count);
@@ -79,9 +82,7 @@ void UnpackStrings(std::span<const uint8_t> bytes, size_t string_count, size_t b
   Check(bytes.size() == GetPackedSize(string_count, bit_count), "the buffer does not have the packed size");
   if (bytes.empty()) return;  // a malformed header can declare billions of empty strings
   const size_t fast_count = CountFastStrings(string_count, bit_count);
-  if (fast_count > 0)
-    (bit_count <= 64 ? UnpackShortStrings<1> : UnpackShortStrings<2>)(bytes.data(), fast_count, bit_count,
-                                                                      words);
+  if (fast_count > 0) kShortStringCodecs[bit_count - 1].unpack(bytes.data(), fast_count, words);
   BitReader reader(bytes.subspan(fast_count * bit_count / 8));
   const size_t stride = (bit_count + 63) / 64;
   for (size_t i = fast_count; i < string_count; ++i) reader.ReadBits(words + i * stride, bit_count);

@@ -57,6 +57,18 @@ void GatherBits(uint64_t* target, const uint64_t* source, std::span<const uint32
   }
 }
 
+// `target` is zero.
+void ScatterBits(uint64_t* __restrict target, const uint64_t* source, std::span<const uint32_t> indexes) {
+  for (size_t start = 0; start < indexes.size(); start += 64) {
+    uint64_t word = source[start / 64];
+#pragma GCC unroll 4
+    for (const uint32_t index : indexes.subspan(start, std::min<size_t>(64, indexes.size() - start))) {
+      target[index / 64] |= (word & 1) << index % 64;
+      word >>= 1;
+    }
+  }
+}
+
 // Calls kernel(Row{}) with the narrowest type that holds `bit_width` bits, at most 64. Random accesses to
 // such rows miss the cache less often.
 template <typename Kernel>
@@ -180,7 +192,11 @@ BitPlanes ScatterRows(const BitPlanes& source, std::span<const uint32_t> indexes
   if (source.bit_width > 64)
     return TransposeToPlanes(ScatterRows(TransposeToRows(source), indexes), source.bit_width);
   BitPlanes result = BitPlanes::MakeZeros(source.row_count, source.bit_width);
-  MoveNarrowRows(source, result, [indexes](size_t row) { return indexes[row]; }, std::identity());
+  if (source.bit_width == 1) {
+    ScatterBits(result.GetPlane(0), source.GetPlane(0), indexes);
+  } else {
+    MoveNarrowRows(source, result, [indexes](size_t row) { return indexes[row]; }, std::identity());
+  }
   return result;
 }
 

@@ -23,9 +23,14 @@ Permutation ComposePermutations(const Permutation& first, const Permutation& sec
 }
 
 bool IsPermutation(const Permutation& indexes) {
-  std::vector<uint8_t> is_used(indexes.size());
-  return std::ranges::all_of(indexes,
-                             [&](uint32_t index) { return index < is_used.size() && is_used[index]++ == 0; });
+  const size_t row_count = indexes.size();
+  std::vector<uint64_t> used_bits(row_count / 64 + 1);
+  used_bits.back() = UINT64_MAX << row_count % 64;
+  for (const uint32_t index : indexes) {
+    if (index >= row_count) return false;
+    used_bits[index / 64] |= uint64_t{1} << index % 64;
+  }
+  return std::ranges::all_of(used_bits, [](uint64_t word) { return word == UINT64_MAX; });
 }
 
 RingVector ConvertToVector(const Permutation& permutation) {

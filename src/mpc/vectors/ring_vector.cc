@@ -55,6 +55,18 @@ TERCET_MULTIVERSION uint64_t SumWordProducts(const uint64_t* left, const uint64_
   return sum;
 }
 
+// The same modulo 2^32, with one multiplication instruction instead of three.
+TERCET_MULTIVERSION uint32_t SumHalfWordProducts(const uint32_t* left, const uint32_t* right, size_t count) {
+  uint32_t sum = 0;
+  for (size_t i = 0; i < count; ++i) sum += left[i] * right[i];
+  return sum;
+}
+
+TERCET_MULTIVERSION void AddWordProducts(uint64_t* target, const uint64_t* left, const uint64_t* right,
+                                         size_t count) {
+  for (size_t i = 0; i < count; ++i) target[i] += left[i] * right[i];
+}
+
 // target += (source ^ complement) + (complement & 1): adds if `complement` is 0, subtracts if it is all ones.
 template <typename Count>
 inline void AddLimbs(uint64_t* target, const uint64_t* source, Count count, uint64_t complement = 0) {
@@ -197,9 +209,18 @@ void AddMultiple(RingVector& target, const BigInt& coefficient, const RingVector
 }
 
 void AddRowProducts(RingVector& target, const RingVector& left, const RingVector& right) {
+  const RowReader x(left, target);
+  const RowReader y(right, target);
+  if (left.GetLimbCount() == 1 && right.GetLimbCount() == 1) {
+    if (target.row_count == left.row_count)
+      return AddWordProducts(target.GetRow(0), x[0], y[0], target.words.size());
+    if (target.words.size() == 1) {
+      target.words[0] += SumWordProducts(x[0], y[0], left.row_count);
+      return;
+    }
+  }
   UpdateRows(target, left.row_count,
-             [x = RowReader(left, target), y = RowReader(right, target)](
-                 uint64_t* sum, size_t row, auto count) { MultiplyAddLimbs(sum, x[row], y[row], count); });
+             [x, y](uint64_t* sum, size_t row, auto count) { MultiplyAddLimbs(sum, x[row], y[row], count); });
 }
 
 void AddCrossProducts(RingVector& target, const RingVector& a0, const RingVector& a1, const RingVector& b0,
@@ -225,12 +246,20 @@ void AddBandProducts(RingVector& target, const RingVector& left, const RingVecto
   const size_t strip_count = left.row_count / tile_height;
   const bool has_one_limb = left.GetLimbCount() == 1 && right.GetLimbCount() == 1;
   const size_t band_width = target.row_count / strip_count;
-  DispatchLimbCount(target, [=, &target, x = RowReader(left, target),
-                             y = RowReader(right, target)](auto count) {
+  std::vector<uint32_t> narrow_left;
+  std::vector<uint32_t> narrow_right;
+  if (has_one_limb && target.bit_width <= 32) {
+    narrow_left.assign(left.words.begin(), left.words.end());
+    narrow_right.assign(right.words.begin(), right.words.end());
+  }
+  DispatchLimbCount(target, [&, x = RowReader(left, target), y = RowReader(right, target)](auto count) {
     for (size_t strip = 0; strip < strip_count; ++strip) {
       for (size_t distance = 1; distance <= band_width && strip + distance < strip_count; ++distance) {
         auto sum = MakeRowBuffer(count);
-        if (has_one_limb) {
+        if (!narrow_left.empty()) {
+          sum[0] = SumHalfWordProducts(&narrow_left[strip * tile_height],
+                                       &narrow_right[(strip + distance) * tile_height], tile_height);
+        } else if (has_one_limb) {
           sum[0] = SumWordProducts(x[strip * tile_height], y[(strip + distance) * tile_height], tile_height);
         } else {
           for (size_t row = strip * tile_height; row < (strip + 1) * tile_height; ++row)
@@ -279,6 +308,9 @@ RingVector GatherRows(const RingVector& source, std::span<const uint32_t> indexe
   RingVector result = RingVector::MakeZeros(indexes.size(), source.bit_width);
   UpdateRows(result, indexes.size(),
              [indexes, words = source.words.data()](uint64_t* limbs, size_t row, auto count) {
+               __builtin_prefetch(
+                   words + indexes[std::min(row + 2 * kPrefetchDistance, indexes.size() - 1)] * size_t{count},
+                   0, 2);
                std::memcpy(limbs, words + indexes[row] * size_t{count}, count * sizeof(uint64_t));
              });
   return result;

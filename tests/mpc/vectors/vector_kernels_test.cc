@@ -4,6 +4,7 @@
 #include "mpc/clear_column.h"
 #include "mpc/vectors/bit_packing.h"
 #include "mpc/vectors/random_stream.h"
+#include "mpc/vectors/strided_rows.h"
 
 namespace tercet {
 namespace {
@@ -75,6 +76,77 @@ TEST_P(VectorKernelsTest, CopiesPlanesAtAnyOffset) {
     CopyRows(expected, target_row, vector_, source_row, count);
     CopyRows(target, target_row, planes, source_row, count);
     EXPECT_EQ(ListValues(TransposeToRows(target)), ListValues(expected));
+  }
+}
+
+TEST_P(VectorKernelsTest, CopiesStridedRowsAtAnyOffset) {
+  const size_t offset = row_count_ / 7;
+  const size_t count = row_count_ - offset;
+  const RingVector source = GenerateVector<RingVector>({}, row_count_, bit_width_ + 30);
+  const std::vector<BigInt> values = ListValues(TruncateVector(source, bit_width_));
+  for (const StridedRows& rows :
+       {StridedRows{count, row_count_ - 1, -1}, StridedRows{count, count - 1, -1},
+        StridedRows{(count + 1) / 2, offset, 2}, StridedRows{count, offset, 1, 2}}) {
+    RingVector target = DrawVector(1);
+    BitPlanes target_planes = TransposeToPlanes(target, bit_width_);
+    std::vector<BigInt> expected = ListValues(target);
+    for (size_t row = 0; row < rows.count; ++row)
+      expected[offset + row] = values.at(rows.start + row / rows.repeat * rows.stride);
+    CopyStridedRows(target, offset, source, rows);
+    CopyStridedRows(target_planes, offset, TransposeToPlanes(source, source.bit_width), rows);
+    EXPECT_EQ(ListValues(target), expected);
+    EXPECT_EQ(ListValues(TransposeToRows(target_planes)), expected);
+  }
+}
+
+TEST_P(VectorKernelsTest, AddsProductsOfRowsAndBands) {
+  const RingVector factors = DrawVector(1);
+  const std::vector<BigInt> factor_values = ListValues(factors);
+  for (const size_t target_row_count : {size_t{1}, row_count_}) {
+    std::vector<BigInt> expected(target_row_count);
+    for (size_t row = 0; row < row_count_; ++row)
+      expected[row % target_row_count] += values_[row] * factor_values[row];
+    for (BigInt& value : expected) value %= GetPowerOfTwo(bit_width_);
+    RingVector products = RingVector::MakeZeros(target_row_count, bit_width_);
+    AddRowProducts(products, vector_, factors);
+    EXPECT_EQ(ListValues(products), expected);
+  }
+  if (row_count_ % 2 != 0) return;
+  const size_t tile_height = row_count_ / 2;
+  BigInt dot_product = 0;
+  for (size_t row = 0; row < tile_height; ++row)
+    dot_product += values_[row] * factor_values[tile_height + row];
+  RingVector band = RingVector::MakeZeros(2, bit_width_);
+  AddBandProducts(band, vector_, factors, tile_height);
+  EXPECT_EQ(ListValues(band), (std::vector<BigInt>{dot_product % GetPowerOfTwo(bit_width_), 0}));
+}
+
+// Each width up to 128 bits has a kernel of its own.
+TEST(BitPackingTest, MatchesBitWriterAtEveryWidth) {
+  constexpr size_t kRowCount = 171;
+  for (size_t bit_width = 1; bit_width <= 129; ++bit_width) {
+    const RingVector vector = GenerateVector<RingVector>({}, kRowCount, bit_width);
+    std::vector<uint8_t> expected(GetPackedSize(kRowCount, bit_width));
+    BitWriter writer(expected.data());
+    for (size_t row = 0; row < kRowCount; ++row) writer.WriteBits(vector.GetRow(row), bit_width);
+    writer.Flush();
+    std::vector<uint8_t> bytes;
+    AppendPacked(bytes, vector);
+    EXPECT_EQ(bytes, expected) << bit_width;
+    EXPECT_EQ(ListValues(MessageReader(bytes).ReadVector<RingVector>(kRowCount, bit_width)),
+              ListValues(vector));
+  }
+}
+
+TEST(IsPermutationTest, RejectsRepeatedAndOutOfRangeIndexes) {
+  EXPECT_TRUE(IsPermutation({}));
+  for (const uint32_t row_count : {2, 64, 65, 200}) {
+    Permutation indexes = MakeIdentityPermutation(row_count);
+    EXPECT_TRUE(IsPermutation(indexes));
+    for (const uint32_t index : {0U, row_count, UINT32_MAX}) {
+      indexes.back() = index;
+      EXPECT_FALSE(IsPermutation(indexes));
+    }
   }
 }
 
