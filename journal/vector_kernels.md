@@ -50,3 +50,20 @@ three parties and input sharing; bytes exclude input sharing. Rounds include one
 | Transposition to planes | 516 | 230 | 145 | 85 |
 
 A hybrid index of 160-bit keys takes 3.8 ms. Building, planning, costing and hashing a program of 100,000 operations takes 0.43 s.
+
+## The index builder's evaluator
+
+`stage_benchmark` evaluates one task of each stage of the register's full-scale plan that has at least 100 tasks (541 of 577 GB), and multiplies by the task count.
+The figures are extrapolated CPU seconds, without the transport, the disk and the sort of the hybrid index. Each row adds one change.
+The five executables ran once, concurrently, at a load average of 60. Two other runs of the first gave 3,928 and 4,306 s for the office, the latter under `perf`.
+
+| Change | `office` | `bank2` | `bank3` |
+| --- | --- | --- | --- |
+| None | 3,960 | 2,103 | 2,209 |
+| Reversed, alternate and doubled rows are copied by words, without a vector of indexes | 3,305 | 1,820 | 1,913 |
+| A supplier composes a permutation's factors once per task. The profile predicted 5%; the gain is within the noise | 3,295 | 1,896 | 1,998 |
+| Vectorized products, prefetching in gathers, a direct scatter of one plane, and a bitmap in `IsPermutation` (not timed separately) | 3,055 | 1,783 | 1,834 |
+| Packing and unpacking with a compile-time width | 2,883 | 1,631 | 1,727 |
+
+Huge pages (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`) took the office from 3,928 to 3,533 s in one pair of runs before these changes. They were not adopted, because their effect on resident memory is unmeasured.
+In a running federation of 30 banks and 48 million rows, before the changes, the evaluator had at least 53% of the samples of the office's worker, the transport 20% and the allocator about 15%.
