@@ -172,6 +172,15 @@ std::shared_ptr<const KeyIndex> KeyIndex::SelectParts(const std::set<size_t>& pa
   return child;
 }
 
+std::shared_ptr<const KeyIndex> KeyIndex::ReplaceParts(const Block& keys) const {
+  const ValueId is_group_end = RowOperations(*builder_, keys.shape).GetBit({});
+  const Grouping grouping(*builder_, std::nullopt, is_group_end, BuildCompaction(*builder_, is_group_end), 1);
+  const auto index =
+      std::make_shared<KeyIndex>(*builder_, std::vector{keys}, grouping, name_, keys_per_hash_);
+  index->has_sorted_parts_ = false;
+  return index;
+}
+
 // Both indexes order their groups alike, and each group of this one has one last row.
 ValueId KeyIndex::BuildParentCompaction() const {
   const ValueId is_group_end = grouping_.Unsort(grouping_.GetGroupEnds());

@@ -49,6 +49,7 @@ class KeyIndex : public std::enable_shared_from_this<KeyIndex> {
   bool IsKnownWithDistinctKeys() const;
   // The offset of `part` in the concatenation of all parts.
   size_t GetFirstRow(size_t part) const;
+  const Block& GetKeys(size_t space) const { return spaces_.at(space); }
   const SecretValue& GetKey(size_t space, size_t key_position) const {
     return spaces_.at(space).columns.at(key_position);
   }
@@ -63,6 +64,10 @@ class KeyIndex : public std::enable_shared_from_this<KeyIndex> {
   // The index of only `parts`, numbered in ascending order. Its group space has only as many rows as they
   // have.
   std::shared_ptr<const KeyIndex> SelectParts(const std::set<size_t>& parts) const;
+  // An index whose only part has the rows `keys`, in any order. It shares no space with this one.
+  std::shared_ptr<const KeyIndex> ReplaceParts(const Block& keys) const;
+  // Whether each part ascends by its keys.
+  bool HasSortedParts() const { return has_sorted_parts_; }
   // The index of which SelectParts made this one, or null.
   const std::shared_ptr<const KeyIndex>& GetParent() const { return parent_; }
   // Moves `block` to the corresponding space of the parent. From the group space that costs one permutation.
@@ -95,6 +100,7 @@ class KeyIndex : public std::enable_shared_from_this<KeyIndex> {
   std::string name_;
   uint64_t keys_per_hash_;
   std::optional<ValueId> series_numbers_;
+  bool has_sorted_parts_ = true;
   std::vector<Block> spaces_;  // the keys in each space
   std::shared_ptr<const KeyIndex> parent_;
   std::vector<size_t> parent_parts_;  // by part
@@ -110,6 +116,19 @@ struct JoinPartitioning {
   std::vector<uint64_t> key_counts;  // by block: a bound on the distinct keys, those of invalid rows included
 };
 
+// Runs of consecutive rows of a table of one block.
+struct RowRuns {
+  ValueId key = 0;       // planes that change exactly between two runs
+  size_t max_count = 0;  // per partition, unless it overflows
+};
+
+// Valid rows that agree on `columns` lie in one partition, with no other valid row between them.
+struct AdjacentKey {
+  std::vector<ColumnSet> columns;  // the aliases of each column
+  // If set, those rows lie in one run. In a run with a valid row, the invalid rows have the same `columns`.
+  std::optional<RowRuns> runs;
+};
+
 // A union of blocks with equal columns.
 struct SecretTable {
   std::vector<Block> blocks;
@@ -118,9 +137,8 @@ struct SecretTable {
   std::shared_ptr<const KeyIndex> index;
   std::vector<ColumnSet> key_columns;
   JoinPartitioning join_partitioning;
-  // Of the output of a join: valid rows that agree on one of these sets lie in one partition, with no other
-  // valid row between them.
-  std::vector<ColumnSet> adjacent_keys;
+  // Of the output of a join. Each has the columns of the one before it, and more.
+  std::vector<AdjacentKey> adjacent_keys;
   // Of a local input of a window: each partition of each block ascends by these columns, as a RowLayout does.
   std::vector<ColumnId> sorted_columns;
 

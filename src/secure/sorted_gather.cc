@@ -1,5 +1,8 @@
 #include "secure/sorted_gather.h"
 
+#include <algorithm>
+
+#include "mpc/circuits/lookup_circuit.h"
 #include "secure/grouping.h"
 #include "secure/vectors.h"
 
@@ -33,16 +36,51 @@ Block MakeIndexKeys(const SecureContext& context, ValueId indexes, int low_bit, 
   return KeepBooleanForms(builder, {.shape = builder.GetShape(indexes), .columns = {{0, key}}});
 }
 
-// One plane of `row_count` rows that is 1 in each row i + shifts[i]. Rows move by the highest bit of their
+// The inputs are `case_count` pairs of a flag and a word. The output is the XOR of the flagged words.
+Circuit BuildSelectionCircuit(size_t case_count, size_t bit_width) {
+  CircuitBuilder circuit;
+  Word flags;
+  std::vector<Word> planes(bit_width);
+  for (size_t index = 0; index < case_count; ++index) {
+    flags.push_back(circuit.AddInput(1).front());
+    for (Word& plane : planes) plane.push_back(circuit.AddInput(1).front());
+  }
+  Word output;
+  for (const Word& plane : planes) output.push_back(circuit.SumProducts(flags, plane));
+  return circuit.Finish(output);
+}
+
+// Moves the low `kept_width` planes of each row down by `distance` times the number in its other planes. One
+// sum of products per plane serves all distances.
+ValueId ShiftByDigit(ProgramBuilder& builder, ValueId planes, size_t kept_width, int64_t distance) {
+  const RowOperations rows(builder, builder.GetShape(planes));
+  const size_t digit_width = builder.GetBitWidth(planes) - kept_width;
+  const ValueId flags =
+      builder.AddCircuit("decode digit", {rows.SliceBits(planes, kept_width, digit_width)}, [&] {
+        CircuitBuilder circuit;
+        const Word digit = circuit.AddInput(digit_width);
+        return circuit.Finish(DecodeWord(circuit, digit));
+      });
+  const ValueId kept = rows.SliceBits(planes, 0, kept_width);
+  const size_t digit_count = builder.GetBitWidth(flags);
+  std::vector<ValueId> cases;
+  for (size_t digit = 0; digit < digit_count; ++digit) {
+    for (const ValueId value : {rows.SliceBits(flags, digit, 1), kept})
+      cases.push_back(ShiftRows(builder, value, -distance * static_cast<int64_t>(digit)));
+  }
+  return builder.AddCircuit("sum of flagged words", cases,
+                            [&] { return BuildSelectionCircuit(digit_count, kept_width); });
+}
+
+// One plane of `row_count` rows that is 1 in each row i + shifts[i]. Rows move by the highest digit of their
 // shift first, so they never collide if `shifts` does not decrease.
 ValueId MarkShiftedRows(ProgramBuilder& builder, ValueId shifts, size_t row_count) {
   const RowOperations sources(builder, builder.GetShape(shifts));
   ValueId planes = PadRows(builder, sources.ConcatenateBits({sources.GetBit({}), shifts}), row_count);
-  const RowOperations rows(builder, builder.GetShape(planes));
-  for (size_t plane = builder.GetBitWidth(shifts); plane > 0; --plane) {
-    const ValueId remaining = rows.SliceBits(planes, 0, plane);
-    const ValueId moved = builder.AddMask(rows.SliceBits(planes, plane, 1), remaining);
-    planes = AddVectors(builder, {remaining, moved, ShiftRows(builder, moved, -(int64_t{1} << (plane - 1)))});
+  constexpr size_t kDigitWidth = 3;
+  for (size_t shift_width = builder.GetBitWidth(shifts); shift_width > 0;) {
+    shift_width -= std::min(shift_width, kDigitWidth);
+    planes = ShiftByDigit(builder, planes, shift_width + 1, int64_t{1} << shift_width);
   }
   return planes;
 }

@@ -66,6 +66,13 @@ TEST(JoinViewTest, ExpansionWithinPartitionsIsIndependentOfTheData) {
                          "s.customer_id <> c.customer_id");
 }
 
+TEST(JoinViewTest, ProductExpansionAndItsRunsAreIndependentOfTheData) {
+  ExpectIndependentViews(
+      "expansion_join", "runs of adjacent rows",
+      "SELECT count(*) FROM (SELECT s.note FROM sales s JOIN customers c ON s.note = c.segment AND "
+      "s.customer_id <> c.customer_id GROUP BY 1 HAVING count(*) > 1)");
+}
+
 TEST(JoinViewTest, ExpansionIsIndependentOfTheData) {
   ExpectIndependentViews(
       "expansion_join", "by an expansion",

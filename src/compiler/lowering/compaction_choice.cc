@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "plan/analysis/dependency_graph.h"
+#include "plan/analysis/lineage.h"
 #include "secure/operators/compaction.h"
 
 namespace tercet {
@@ -37,15 +38,54 @@ uint64_t BoundValidRows(PlanAnalyzer& analyzer, const PlanPtr& plan, const std::
   return std::min(row_bound, analyzer.GetRowBound(plan));
 }
 
+// The values that the key of `table` can have, if its domains are large public tables. Only `snapshot add`
+// checks those domains, and a table may have shrunk since, so this is no property of the plan.
+uint64_t CountDomainKeys(const Catalog& catalog, const PlanPtr& plan, const SecretTable& table) {
+  if (table.key_columns.size() != 1) return kUnbounded;
+  uint64_t key_bound = kUnbounded;
+  for (const PlanColumn& column : plan->columns) {
+    if (!table.key_columns.front().contains(column.id)) continue;
+    std::set<std::optional<ColumnReference>> sources;
+    for (const KeyOrigin& origin : TraceColumnOrigins(plan, {column.id}, catalog))
+      sources.insert(
+          catalog.federation.tables.at(origin.table).columns.at(origin.column_indexes.front()).domain_source);
+    uint64_t value_count = sources.empty() ? kUnbounded : 1;  // NULL
+    for (const std::optional<ColumnReference>& source : sources) {
+      const bool is_large = source && catalog.public_statistics.contains(source->table);
+      value_count = AddBounds(value_count, is_large ? catalog.CountPublicRows(source->table) : kUnbounded);
+    }
+    key_bound = std::min(key_bound, value_count);
+  }
+  return key_bound;
+}
+
+uint64_t BoundKeys(PlanAnalyzer& analyzer, const PlanPtr& plan, const SecretTable& table) {
+  ColumnSet key;
+  for (const ColumnSet& aliases : table.key_columns)
+    std::ranges::set_intersection(aliases, GetColumns(plan), std::inserter(key, key.end()));
+  return table.IsKeyedWithin(key) ? analyzer.GetDistinctBound(plan, key) : kUnbounded;
+}
+
 }  // namespace
 
 SecretTable ApplyCompaction(SecureContext& context, const PlanPtr& plan, SecretTable table, bool is_forced) {
   PlanAnalyzer& analyzer = context.GetAnalyzer();
   const uint64_t row_count = CountRows(table.blocks);
   const uint64_t row_bound = BoundValidRows(analyzer, plan, table.blocks);
-  if (row_bound >= row_count) return table;
+  uint64_t kept_count = row_bound < row_count ? CountCompactedRows(table, row_bound) : row_count;
+  uint64_t key_bound = kUnbounded;
+  uint64_t domain_bound = kUnbounded;
+  if (CountCompactedKeyRows(table, kUnbounded)) {
+    key_bound = BoundKeys(analyzer, plan, table);
+    domain_bound = CountDomainKeys(analyzer.GetCatalog(), plan, table);
+  }
+  const uint64_t aligned_count =
+      CountCompactedKeyRows(table, std::min(key_bound, domain_bound)).value_or(row_count);
+  const bool keeps_blocks = aligned_count < row_count && aligned_count <= kept_count + kept_count / 4;
+  if (keeps_blocks) kept_count = aligned_count;
+  if (!keeps_blocks && row_bound >= row_count) return table;
   const auto is_selected = [&] {
-    const uint64_t kept_percent = 100 * CountCompactedRows(table, row_bound) / row_count;
+    const uint64_t kept_percent = 100 * kept_count / row_count;
     return kept_percent < 80 &&
            context.GetDecisions().Choose(
                {.id = {DecisionKind::kCompaction,
@@ -54,9 +94,10 @@ SecretTable ApplyCompaction(SecureContext& context, const PlanPtr& plan, SecretT
                 .added_bytes =
                     MultiplyBounds(row_count, 100 * kCompactionBytesPerRow / (100 - kept_percent))}) == 1;
   };
-  if (is_forced || context.ChooseCompaction(is_selected))
-    return {.blocks = {CompactTable(context, table, row_bound)}};
-  return table;
+  if (!is_forced && !context.ChooseCompaction(is_selected)) return table;
+  if (!keeps_blocks) return {.blocks = {CompactTable(context, table, row_bound)}};
+  return CompactKeys(context, table, std::min(key_bound, domain_bound),
+                     domain_bound < key_bound ? ErrorClass::kBoundExceeded : ErrorClass::kPartitionOverflow);
 }
 
 }  // namespace tercet

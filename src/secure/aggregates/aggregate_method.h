@@ -29,6 +29,7 @@ std::optional<AggregateMethod> PlanIndicatorAggregate(const AggregateRequest& re
 std::optional<AggregateMethod> PlanCountAggregate(const AggregateRequest& request);
 std::optional<AggregateMethod> PlanBucketAggregate(const AggregateRequest& request);
 std::optional<AggregateMethod> PlanSecondaryKeyAggregate(const AggregateRequest& request);
+std::optional<AggregateMethod> PlanAdjacentAggregate(const AggregateRequest& request);
 std::optional<AggregateMethod> PlanSortAggregate(const AggregateRequest& request);
 
 struct AggregateMethodEntry {
@@ -46,6 +47,7 @@ inline constexpr std::array kAggregateMethods = {
     AggregateMethodEntry{"count_aggregate", PlanCountAggregate},
     AggregateMethodEntry{"bucket_aggregate", PlanBucketAggregate},
     AggregateMethodEntry{"secondary_key_aggregate", PlanSecondaryKeyAggregate},
+    AggregateMethodEntry{"adjacent_aggregate", PlanAdjacentAggregate},
     AggregateMethodEntry{"sort_aggregate", PlanSortAggregate},
 };
 

@@ -135,14 +135,20 @@ AggregateRequest::AggregateRequest(SecureContext& context, const PlanPtr& node, 
                                      properties.columns.at(column.id).bounds));
     }
   }
-  for (const ColumnSet& key : input.adjacent_keys) {
-    std::map<ColumnId, ColumnId> outputs;
-    for (size_t index = 0; index < group_columns.size(); ++index) {
-      const ExpressionPtr& group = aggregate.groups[index];
-      if (IsColumn(group) && key.contains(group->column)) outputs[group->column] = group_columns[index].id;
+  for (const AdjacentKey& key : input.adjacent_keys) {
+    ColumnSet outputs;
+    std::set<size_t> positions;
+    for (size_t position = 0; position < key.columns.size(); ++position) {
+      for (size_t index = 0; index < group_columns.size(); ++index) {
+        const ExpressionPtr& group = aggregate.groups[index];
+        if (!IsColumn(group) || !key.columns[position].contains(group->column)) continue;
+        outputs.insert(group_columns[index].id);
+        positions.insert(position);
+      }
     }
-    if (outputs.size() < key.size()) continue;
-    for (const auto& [input_column, output] : outputs) adjacent_columns.insert(output);
+    if (positions.size() < key.columns.size()) continue;
+    if (outputs.size() == group_columns.size()) group_runs = key.runs;
+    adjacent_columns.merge(outputs);
   }
   table = ProjectTable(context, input, aggregate.groups, group_columns);
   for (size_t block = 0; block < input.blocks.size(); ++block) {

@@ -70,6 +70,7 @@ struct AggregateRequest {
   const AggregateOptions& options;
   std::vector<PlanColumn> group_columns;
   ColumnSet adjacent_columns;  // of the groups: one of the input's SecretTable::adjacent_keys, or empty
+  std::optional<RowRuns> group_runs;  // if the groups are exactly those columns
   std::vector<Measure> measures;
   SecretTable table;  // has the output's columns: the groups, and each row's contribution to each measure
   std::vector<ColumnId> constant_columns;  // the groups that are constant in each block

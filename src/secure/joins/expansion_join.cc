@@ -1,14 +1,17 @@
 // Forms the pairs of a many-to-many equi-join, up to a bound on their total. No key has a limit of its own.
 //
-#include "secure/equality_key.h"
 // A sort of both inputs by the key numbers the build rows, and gives each probe row the range of its matches.
 // Prefix sums then assign consecutive output rows to each probe row, and two gathers fetch each output row's
 // probe row and build row (compare Krastnikov, Kerschbaum and Stebila, PVLDB 13(11), 2020). It opens only
 // what its three sorts and one placement open.
+//
+// Within partitions, the pairs need no sort: each class of probe blocks that have the same matching build
+// blocks gets a copy of those, so that a key's pairs in a class are a ProductExpansion.
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <bit>
+#include <numeric>
 
 #include "plan/analysis/assumed_bounds.h"
 #include "plan/analysis/published_bounds.h"
@@ -16,6 +19,8 @@
 #include "plan/plan_rewriting.h"
 #include "secure/joins/index_lookup.h"
 #include "secure/joins/join_keys.h"
+#include "secure/joins/product_expansion.h"
+#include "secure/joins/sorted_sides.h"
 #include "secure/partition_capacity.h"
 #include "secure/sorted_gather.h"
 #include "secure/vectors.h"
@@ -92,6 +97,23 @@ bool ArePairsReleased(const JoinRequest& request) {
          ReachesRootInEveryRow(request.node, request.context.GetResultRows());
 }
 
+// The columns that are constant in each of `blocks`, and equal exactly in those with equal `classes`.
+ColumnSet FindClassColumns(const std::vector<Block>& blocks, const std::vector<size_t>& classes) {
+  ColumnSet columns;
+  for (const auto& [column, value] : blocks.front().columns) {
+    if (value.type.kind == TypeKind::kDouble || !IsConstantPerBlock(blocks, column)) continue;
+    const std::vector<std::vector<size_t>> groups = GroupByConstants(blocks, {column});
+    const auto has_one_class = [&](const std::vector<size_t>& indexes) {
+      return std::ranges::all_of(indexes,
+                                 [&](size_t index) { return classes[index] == classes[indexes[0]]; });
+    };
+    if (groups.size() == std::set(classes.begin(), classes.end()).size() &&
+        std::ranges::all_of(groups, has_one_class))
+      columns.insert(column);
+  }
+  return columns;
+}
+
 class ExpansionJoin final : public JoinMethod {
  public:
   explicit ExpansionJoin(const JoinRequest& request)
@@ -138,34 +160,133 @@ class ExpansionJoin final : public JoinMethod {
     if (is_assumed_) context_.AddAssumption("more pairs");
     JoinKeys join_keys = AppendJoinKeys(request_, scope_);
     if (order_.is_reversed) std::ranges::reverse(join_keys.sides[1]);
-    std::vector<Block> sides = {RankSide(join_keys.sides[0], true), RankSide(join_keys.sides[1], false)};
-    if (scope_ == RowScope::kTable) {
-      sides = DistributeForSort(context_, std::move(sides));
-    } else if (request_.probe.join_partitioning.key.size() == request_.equalities.size()) {
-      result.adjacent_keys = {request_.probe.join_partitioning.key, request_.build.join_partitioning.key};
+    if (scope_ == RowScope::kPartition &&
+        request_.probe.join_partitioning.key.size() == request_.equalities.size()) {
+      AdjacentKey& key = result.adjacent_keys.emplace_back();
+      for (const KeyPair& pair : request_.equalities)
+        key.columns.push_back({pair.probe->column, pair.build->column});
     }
-    const Block keys = ConcatenateBlocks(builder_, {ExtractKeys(sides[0]), ExtractKeys(sides[1])});
-    const RowOperations rows = context_.GetRows(keys.shape);
-    const ValueId key = BuildEqualityKey(context_, keys, join_keys.columns, scope_);
-    const RowSort sort(builder_, rows.ConcatenateBits({rows.GetSortKey(keys.columns.at(kRankColumn)), key}),
-                       scope_);
-    const auto sort_side = [&](size_t side, ValueId value) {
-      const ValueId placed = builder_.AddRows(
-          {{.count = side * sides[0].shape.row_count}, {value, sides[side].shape.row_count}});
-      return sort.Sort(PadRows(builder_, placed, keys.shape.row_count));
-    };
-    const auto test_side = [&](size_t side) {
-      return sort_side(side, SliceRows(builder_, rows.GetBit(keys.is_valid), side * sides[0].shape.row_count,
-                                       sides[side].shape.row_count));
-    };
+    FormedPairs pairs = ChooseProducts() ? FormProducts(join_keys, result) : GatherPairs(join_keys, result);
+    // A matching row's key equals the probe row's, so the key need not move.
+    for (const KeyPair& pair : request_.equalities) {
+      if (IsColumn(pair.build) && pair.build->type.kind != TypeKind::kDouble)
+        pairs.rows.columns[pair.build->column] = context_.Evaluate(pairs.rows, pair.probe);
+    }
+    result.pairs = std::move(pairs);
+    return result;
+  }
 
-    const ValueId is_build = builder_.AddArithmetic(test_side(1), false);
+ private:
+  bool ChooseProducts() const {
+    if (scope_ != RowScope::kPartition) return false;
+    uint64_t row_count = CountRows(request_.probe.blocks);
+    for (const size_t first : ListClasses()) {
+      for (size_t index = first; index < request_.build.blocks.size(); ++index)
+        row_count += request_.build.blocks[GetBuildIndex(index)].shape.GetTotalRowCount();
+    }
+    return row_count > CountRows(request_.probe.blocks) &&
+           (row_count + pair_count_) / GetInputPartitionCount() < context_.GetMaxTaskRows() &&
+           context_.GetDecisions().ChooseBoolean({DecisionKind::kMethod, "products of classes"},
+                                                 row_count <= row_count_ + pair_count_ / 2);
+  }
+
+  // The first matching build block of each class of probe blocks, ascending.
+  std::set<size_t> ListClasses() const { return {order_.first_matches.begin(), order_.first_matches.end()}; }
+
+  // The index in request_.build of the block at `index` of the BlockOrder.
+  size_t GetBuildIndex(size_t index) const {
+    return order_.is_reversed ? request_.build.blocks.size() - 1 - index : index;
+  }
+
+  // The pairs ascend by key, class, build block, build row and probe row.
+  FormedPairs FormProducts(const JoinKeys& join_keys, JoinCandidates& result) const {
+    const auto make_index = [](size_t index) { return MakeConstantValue(BigInt(index), kBigintType); };
+    std::vector<Block> probe_blocks = join_keys.sides[0];
+    for (size_t index = 0; index < probe_blocks.size(); ++index)
+      probe_blocks[index].columns[kRankColumn] = make_index(order_.first_matches[index]);
+    std::vector<Block> copies;
+    std::vector<Block> block_numbers;
+    for (const size_t first : ListClasses()) {
+      for (size_t index = first; index < join_keys.sides[1].size(); ++index) {
+        copies.emplace_back(join_keys.sides[1][index]).columns[kRankColumn] = make_index(first);
+        block_numbers.push_back({.shape = copies.back().shape, .columns = {{0, make_index(index)}}});
+      }
+    }
+    const SortedSides sorted(context_,
+                             {ConcatenateBlocks(builder_, probe_blocks), ConcatenateBlocks(builder_, copies)},
+                             join_keys.columns, scope_);
+    const ProductExpansion expansion(context_, Grouping::FindRuns(builder_, sorted.GetRankedKey()),
+                                     sorted.TestSide(0), sorted.TestSide(1),
+                                     pair_count_ / GetInputPartitionCount(), overflow_class_);
+    const ValueId is_pair = expansion.CopyBuildRows(sorted.TestSide(1));
+    Block pairs{.shape = builder_.GetShape(is_pair), .is_valid = {.terms = {is_pair}}};
+    sorted.CopyColumns(pairs, [&](size_t side, ValueId value) {
+      return side == 0 ? expansion.CopyProbeRows(value) : expansion.CopyBuildRows(value);
+    });
+    if (!result.adjacent_keys.empty()) {
+      const Block numbers = ConcatenateBlocks(builder_, block_numbers);
+      const ValueId number =
+          sorted.SortSide(1, context_.GetRows(numbers.shape).GetSortKey(numbers.columns.at(0)));
+      const RowOperations rows = context_.GetRows(pairs.shape);
+      const ValueId ranked_key = expansion.CopyBuildRows(sorted.GetRankedKey());
+      DescribeRuns({rows.ConcatenateBits({is_pair, expansion.CopyBuildRows(sorted.GetKey())}),
+                    rows.ConcatenateBits({is_pair, ranked_key}),
+                    rows.ConcatenateBits({is_pair, ranked_key, expansion.CopyBuildRows(number)})},
+                   result.adjacent_keys);
+    }
+    result.blocks = {{.probe = sorted.GetProbeRows()}};
+    result.method += ", without sorting them";
+    return {std::move(pairs), [sorted, expansion](ValueId value) {
+              return sorted.UnsortProbeRows(expansion.SumByProbeRow(value));
+            }};
+  }
+
+  // `run_keys` identify the key of a pair, also its class, and also its build block. `keys` has the join key.
+  void DescribeRuns(const std::array<ValueId, 3>& run_keys, std::vector<AdjacentKey>& keys) const {
+    const std::vector<uint64_t>& probe_counts = request_.probe.join_partitioning.key_counts;
+    const std::vector<uint64_t>& build_counts = request_.build.join_partitioning.key_counts;
+    std::map<size_t, uint64_t> class_counts;
+    for (size_t index = 0; index < probe_counts.size(); ++index)
+      class_counts[order_.first_matches[index]] =
+          AddBounds(class_counts[order_.first_matches[index]], probe_counts[index]);
+    const auto get_capacity = [&](uint64_t probe_count, uint64_t build_count) {
+      return GetPartitionCapacity(std::min({probe_count, build_count, row_count_}), GetInputPartitionCount());
+    };
+    const uint64_t build_count =
+        std::reduce(build_counts.begin(), build_counts.end(), uint64_t{0}, AddBounds);
+    // The padding is one more run.
+    std::array<size_t, 3> run_counts = {1, 1, 1};
+    run_counts[0] += get_capacity(
+        std::reduce(probe_counts.begin(), probe_counts.end(), uint64_t{0}, AddBounds), build_count);
+    for (const auto& [first, class_count] : class_counts) {
+      run_counts[1] += get_capacity(class_count, build_count);
+      for (size_t index = first; index < build_counts.size(); ++index)
+        run_counts[2] += get_capacity(class_count, build_counts[GetBuildIndex(index)]);
+    }
+    std::vector<size_t> block_indexes(build_counts.size());
+    std::iota(block_indexes.begin(), block_indexes.end(), 0);
+    keys.front().runs = {run_keys[0], run_counts[0]};
+    for (const ColumnSet& aliases : {FindClassColumns(request_.probe.blocks, order_.first_matches),
+                                     FindClassColumns(request_.build.blocks, block_indexes)}) {
+      AdjacentKey key{keys.back().columns, RowRuns{run_keys.at(keys.size()), run_counts.at(keys.size())}};
+      key.columns.push_back(aliases);
+      keys.push_back(std::move(key));
+    }
+  }
+
+  // The pairs ascend by key, probe row and build row.
+  FormedPairs GatherPairs(const JoinKeys& join_keys, JoinCandidates& result) const {
+    std::vector<Block> sides = {RankSide(join_keys.sides[0], true), RankSide(join_keys.sides[1], false)};
+    if (scope_ == RowScope::kTable) sides = DistributeForSort(context_, std::move(sides));
+    const SortedSides sorted(context_, sides, join_keys.columns, scope_);
+    const RowOperations rows = context_.GetRows(builder_.GetShape(sorted.GetKey()));
+    const ValueId is_build = builder_.AddArithmetic(sorted.TestSide(1), false);
     const ValueId build_ends = SumPrefixes(builder_, is_build, scope_);
-    const Grouping runs = Grouping::FindRuns(builder_, sort.Sort(key), scope_);
+    const Grouping runs = Grouping::FindRuns(builder_, sorted.GetKey(), scope_);
     const ValueId run_ends =
         runs.SpreadGroups(builder_.AddMask(rows.GetBit(runs.IsGroup()), runs.TakeLast(build_ends)));
     const ValueId match_counts =
-        builder_.AddMask(test_side(0), SubtractVectors(builder_, run_ends, build_ends));
+        builder_.AddMask(sorted.TestSide(0), SubtractVectors(builder_, run_ends, build_ends));
     const ValueId starts =
         SubtractVectors(builder_, SumPrefixes(builder_, match_counts, scope_), match_counts);
 
@@ -180,28 +301,14 @@ class ExpansionJoin final : public JoinMethod {
                                     AddVectors(builder_, {pair_indexes, offsets}),
                                     CountScopeRows(sides[1].shape), scope_);
     Block pairs{.shape = shape, .is_valid = TestPairIndexes(pair_indexes, match_counts)};
-    for (const size_t side : {0, 1}) {
-      const RowMap gather = [&](const std::vector<ValueId>& values) {
-        return (side == 0 ? probe_gather : build_gather).CopyToTargets(sort_side(side, values.front()));
-      };
-      pairs.columns.merge(
-          MapRows(builder_, {KeepBooleanForms(builder_, sides[side])}, shape, gather).columns);
-    }
-    // A matching row's key equals the probe row's, so the key need not move.
-    for (const KeyPair& pair : request_.equalities) {
-      if (IsColumn(pair.build) && pair.build->type.kind != TypeKind::kDouble)
-        pairs.columns[pair.build->column] = context_.Evaluate(pairs, pair.probe);
-    }
-    result.blocks = {{.probe = sides[0]}};
-    result.pairs = {std::move(pairs), [&builder = builder_, sort, probe_gather,
-                                       row_count = sides[0].shape.row_count](ValueId value) {
-                      return SliceRows(builder, sort.Unsort(probe_gather.SumToSources(value)), 0, row_count);
-                    }};
-    return result;
+    sorted.CopyColumns(pairs, [&](size_t side, ValueId value) {
+      return (side == 0 ? probe_gather : build_gather).CopyToTargets(value);
+    });
+    result.blocks = {{.probe = sorted.GetProbeRows()}};
+    return {std::move(pairs), [sorted, probe_gather](ValueId value) {
+              return sorted.UnsortProbeRows(probe_gather.SumToSources(value));
+            }};
   }
-
- private:
-  static constexpr ColumnId kRankColumn = kHasKeyColumn + 1;
 
   // Keeps the pairs in the partitions of their keys, if they fit.
   void PadPartitions(const Limits& limits) {
@@ -225,7 +332,7 @@ class ExpansionJoin final : public JoinMethod {
 
   // The rows of one side, with the rank of their block in the BlockOrder.
   Block RankSide(std::vector<Block> blocks, bool is_probe) const {
-    const std::set<size_t> boundaries(order_.first_matches.begin(), order_.first_matches.end());
+    const std::set<size_t> boundaries = ListClasses();
     for (size_t index = 0; index < blocks.size(); ++index) {
       const auto boundary_count = std::distance(
           boundaries.begin(), boundaries.upper_bound(is_probe ? order_.first_matches[index] : index));
@@ -233,14 +340,6 @@ class ExpansionJoin final : public JoinMethod {
           MakeConstantValue(BigInt(2 * boundary_count - (is_probe ? 1 : 0)), kBigintType);
     }
     return ConcatenateBlocks(builder_, std::move(blocks));
-  }
-
-  // Moves the columns of AppendJoinKeys and the rank out of `block`. A row is valid if it can match.
-  Block ExtractKeys(Block& block) const {
-    const auto first_key = block.columns.lower_bound(kHasKeyColumn - request_.equalities.size());
-    Block keys{block.shape, TestCanMatch(context_, block), {first_key, block.columns.end()}};
-    block.columns.erase(first_key, block.columns.end());
-    return keys;
   }
 
   // 0, 1, 2, ... in at least pair_count_ rows.

@@ -54,7 +54,7 @@ struct JoinCandidates {
   // If the key index was used: the build side's aliases of its key columns.
   std::vector<ColumnSet> build_key_columns;
   std::string method;
-  std::vector<ColumnSet> adjacent_keys;  // as in SecretTable, for an inner join
+  std::vector<AdjacentKey> adjacent_keys;  // as in SecretTable, for an inner join
 };
 
 // The condition of the join `node`. A column name that both inputs have is prefixed with its side.

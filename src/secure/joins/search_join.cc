@@ -171,7 +171,9 @@ class SearchJoin final : public JoinMethod {
 }  // namespace
 
 std::unique_ptr<JoinMethod> PlanSearchJoin(const JoinRequest& request) {
-  if (request.build.index == nullptr || CountSearchedKeys(request) > kMaxSearchedKeyCount) return nullptr;
+  if (request.build.index == nullptr || !request.build.index->HasSortedParts() ||
+      CountSearchedKeys(request) > kMaxSearchedKeyCount)
+    return nullptr;
   std::vector<KeyPair> key;
   for (const ColumnSet& aliases : request.build.key_columns) {
     const auto pair = std::ranges::find_if(request.equalities, [&](const KeyPair& equality) {

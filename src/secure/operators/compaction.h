@@ -15,4 +15,12 @@ uint64_t CountCompactedRows(const SecretTable& table, uint64_t row_bound);
 // row_bound / P + P valid rows.
 Block CompactTable(SecureContext& context, const SecretTable& table, uint64_t row_bound);
 
+// The padded rows of CompactKeys's result, or std::nullopt if it does not apply to `table`.
+std::optional<uint64_t> CountCompactedKeyRows(const SecretTable& table, uint64_t key_bound);
+
+// Compacts several blocks in one space of an index alike, so that they stay aligned and keep their constant
+// columns. If more than `key_bound` keys have a valid row, it may record a secret `overflow_error`.
+SecretTable CompactKeys(SecureContext& context, const SecretTable& table, uint64_t key_bound,
+                        ErrorClass overflow_error);
+
 }  // namespace tercet

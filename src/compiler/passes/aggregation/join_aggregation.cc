@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <functional>
+#include <ranges>
 
 #include "compiler/passes/aggregation/join_splitter.h"
 #include "compiler/passes/joins/band_buckets.h"
@@ -19,6 +20,7 @@ namespace {
 constexpr uint64_t kMaxProbeCopies = 16;
 // A side that is unique only per owner costs one lookup for each.
 constexpr size_t kMaxLookedUpOwners = 8;
+constexpr size_t kMinAmountBitWidth = 24;
 
 class JoinAggregator {
  public:
@@ -44,6 +46,7 @@ class JoinAggregator {
                 may_build && requirement.allows_sweep ? Sweep(build, condition, values) : std::nullopt)
           return *swept;
       }
+      if (PairsAmounts(condition, values)) return {plan_};
       AggregateOnShares(condition);
     }
     if (sides_[0].plan == plan_->inputs[0] && sides_[1].plan == plan_->inputs[1]) return {plan_};
@@ -100,6 +103,22 @@ class JoinAggregator {
         keys[item.placeholder] = sides_[build].values.at(item.placeholder);
     }
     return keys;
+  }
+
+  // True if the join of two local inputs must form its pairs, because `values` combine an amount of each.
+  // Rows rarely agree on an amount, so grouping by it saves few pairs, and adds two wide counts to each.
+  bool PairsAmounts(const ExpressionPtr& condition, const Substitution& values) {
+    const auto has_amount = [&](size_t side) {
+      const auto is_amount = [&](const ExpressionPtr& key) {
+        if (key->type.kind != TypeKind::kDecimal) return false;
+        const ValueBounds bounds = context_.analyzer.GetBounds(sides_[side].plan, key);
+        return !bounds.domain && bounds.range.GetBitWidth() >= kMinAmountBitWidth;
+      };
+      return context_.IsLocal(plan_->inputs[side]) && !HasManyToManyJoin(plan_->inputs[side], context_) &&
+             std::ranges::any_of(ListUsedKeys(side, values) | std::views::values, is_amount);
+    };
+    return has_amount(0) && has_amount(1) &&
+           HasManyRowsPerKey(Resolve(condition), sides_[0].plan, sides_[1].plan, context_.analyzer);
   }
 
   // A sweep outputs no column of its build side. This gives `probe` a column for each of the build side's
