@@ -11,6 +11,8 @@
 #include <span>
 #include <utility>
 
+#include "mpc/clear_column.h"
+
 namespace tercet {
 namespace {
 
