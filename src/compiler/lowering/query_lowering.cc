@@ -9,6 +9,7 @@
 #include "compiler/lowering/feedback_parts.h"
 #include "compiler/passes/normalize/barriers.h"
 #include "plan/analysis/dependency_graph.h"
+#include "plan/analysis/saturating_counts.h"
 #include "plan/full_join_key.h"
 #include "plan/public_database.h"
 #include "plan/refusal_context.h"
@@ -41,6 +42,9 @@ void RemoveEmptyBlocks(SecretTable& table) {
 SecretOutput QueryLowering::LowerResult(ResultPlan result, const std::vector<std::string>& column_names) {
   PlanAnalyzer& analyzer = context_.GetAnalyzer();
   const uint64_t max_result_rows = analyzer.GetCatalog().federation.limits.max_result_rows;
+  std::vector<ExpressionPtr> uses = result.outputs;
+  for (const SortKey& key : result.sort.keys) uses.push_back(key.expression);
+  saturating_columns_ = FindSaturatingColumns(analyzer, result.rows, uses);
   const SecretTable& table = LowerRoot(result.rows);
   std::vector<Block> blocks;
   if (result.sort.limit.value_or(UINT64_MAX) <= max_result_rows) {
@@ -152,7 +156,7 @@ SecretTable QueryLowering::LowerAggregate(const PlanPtr& plan) {
       context_, plan, rows,
       {.owner_groupings = owner_groupings_,
        .secondary_key = LowerSecondaryKey(plan),
-       .keeps_owner_rows = FindNeededInput(local_tables_.GetPlannedIndexes(), plan).has_value()});
+       .keeps_owner_rows = FindNeededInput(local_tables_.GetPlannedIndexes(), plan).has_value()}, saturating_columns_);
 }
 
 SecretTable QueryLowering::LowerProject(const PlanPtr& plan) {

@@ -60,6 +60,7 @@ class QueryLowering {
   OwnerGroupings& owner_groupings_;
   std::map<PlanPtr, SecretTable> tables_;
   std::map<PlanPtr, RowUses> row_uses_;
+  ColumnSet saturating_columns_;
   std::map<size_t, PlanPtr> evaluated_barriers_;  // by ID
 };
 

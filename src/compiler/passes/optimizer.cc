@@ -13,6 +13,7 @@
 #include "compiler/passes/aggregation/push_threshold_tests.h"
 #include "compiler/passes/aggregation/remove_distinct.h"
 #include "compiler/passes/aggregation/remove_unique_aggregates.h"
+#include "compiler/passes/aggregation/saturate_counts.h"
 #include "compiler/passes/aggregation/split_mixed_groups.h"
 #include "compiler/passes/aggregation/subtract_same_owner_pairs.h"
 #include "compiler/passes/joins/compare_surrogates.h"
@@ -230,6 +231,7 @@ constexpr std::array kPasses = {
     Pass{"place_real_expressions", PlaceRealExpressions, PassKind::kHeuristic},
     Pass{"defer_filters", DeferFilters, PassKind::kHeuristic},
     Pass{"test_before_lookups", TestBeforeLookups, PassKind::kHeuristic},
+    Pass{"saturate_counts", SaturateCounts},
     Pass{"expose_full_join_keys", ExposeFullJoinKeys},
     Pass{"reject_null_keys", RejectNullKeys, PassKind::kRequired},
     kPrune,

@@ -64,6 +64,7 @@ class BucketReducer final : public Reducer {
 
   Block GetGroups() const override { return groups_; }
   size_t GetMaxGroupSize() const override { return row_count_; }
+  bool PrefersSaturation() const override { return true; }
   Condition GetAppliedCondition(size_t block_index) const override { return parts_[block_index].is_valid; }
 
   ValueId Sum(const std::vector<ValueId>& values) const override {
@@ -87,7 +88,9 @@ class BucketReducer final : public Reducer {
       parts.push_back({.shape = parts_[part].shape, .columns = {{0, values[part]}}});
     Block sorted = ConcatenateBlocks(builder_, parts);
     sorted.is_valid = sorted.columns[0].not_null;
+    const bool has_nulls = !sorted.is_valid.IsTrue();
     sorted = chunks_.ArrangeRows(sorted);
+    if (!has_nulls && !sorted.columns[0].constant) sorted.columns[0].zero_unless = sorted.is_valid;
     sorted.columns[0] =
         context_.GetRows(sorted.shape).Restrict(sorted.columns[0], std::exchange(sorted.is_valid, {}));
     const size_t group_count = groups_.shape.row_count;
@@ -150,6 +153,11 @@ SecretTable AggregateByBuckets(const AggregateRequest& request) {
 }
 
 }  // namespace
+
+std::unique_ptr<Reducer> MakeBucketReducer(const SecureContext& context, const std::vector<Block>& blocks,
+                                           const std::vector<ColumnId>& columns, std::optional<int> party) {
+  return std::make_unique<BucketReducer>(context, blocks, columns, party);
+}
 
 std::optional<AggregateMethod> PlanBucketAggregate(const AggregateRequest& request) {
   const std::vector<Block>& blocks = request.table.blocks;

@@ -6,11 +6,13 @@
 namespace tercet {
 
 SecretTable AggregateTable(SecureContext& context, const PlanPtr& node, const SecretTable& input,
-                           const AggregateOptions& options) {
+                           const AggregateOptions& options, const ColumnSet& saturating_columns) {
   // What later operators are assumed to send per row, with the key index and without it.
   constexpr uint64_t kIndexedRowBytes = 64;
   constexpr uint64_t kUnindexedRowBytes = 1024;
-  const AggregateRequest request(context, node, input, options);
+  AggregateRequest request(context, node, input, options);
+  for (Measure& measure : request.measures)
+    measure.may_saturate = measure.kind == MeasureKind::kSum && saturating_columns.contains(measure.column.id);
   MethodChoice<std::function<SecretTable()>> choice(context, /*max_error_percent=*/50);
   for (const auto& [name, plan_method] : kAggregateMethods) {
     std::optional<AggregateMethod> method = plan_method(request);

@@ -7,7 +7,8 @@ namespace tercet {
 
 // Evaluates the Aggregate `node` on `input` by the cheapest method. Blocks that differ in a constant grouping
 // column are aggregated apart. Throws UserError for an unsupported function.
+// `saturating_columns` are those of FindSaturatingColumns.
 SecretTable AggregateTable(SecureContext& context, const PlanPtr& node, const SecretTable& input,
-                           const AggregateOptions& options);
+                           const AggregateOptions& options, const ColumnSet& saturating_columns);
 
 }  // namespace tercet

@@ -6,6 +6,7 @@
 
 #include "common/error.h"
 #include "mpc/planning/converted_bits.h"
+#include "secure/operators/saturating_sum.h"
 
 namespace tercet {
 namespace {
@@ -73,6 +74,19 @@ std::optional<ValueId> SumByPlanes(const SecureContext& context, const SecretVal
   }
   if (value.bounds.range.IsSigned()) terms.back().first *= -1;
   return builder.AddLinear(terms);
+}
+
+SecretValue SumWithSaturation(const SecureContext& context, const Measure& measure,
+                              std::vector<SecretValue> values, const Summation& summation) {
+  for (size_t index = 0; index < values.size(); ++index) {
+    const Summation::Input& input = summation.inputs[index];
+    values[index] = SaturateSummand(context.GetRows(input.shape), values[index], input.counts);
+    values[index].type = measure.column.type;
+  }
+  const Combiner add = [&](Shape shape, const SecretValue& earlier, const SecretValue& later) {
+    return AddSaturated(context.GetRows(shape), earlier, later);
+  };
+  return SaturateSummand(context.GetRows(summation.output_shape), summation.combine(values, add), {});
 }
 
 }  // namespace
@@ -166,6 +180,7 @@ SecretValue SumMeasure(const SecureContext& context, const Measure& measure,
                        const std::vector<SecretValue>& contributions, const Summation& summation,
                        bool has_rows) {
   const bool is_logical = measure.kind == MeasureKind::kAny || measure.kind == MeasureKind::kAll;
+  const bool saturates = measure.may_saturate && summation.combine;
   std::vector<Condition> not_nulls;
   std::vector<Condition> witnesses;  // rows that decide kAny or kAll
   std::vector<ValueId> summands;
@@ -177,7 +192,7 @@ SecretValue SumMeasure(const SecureContext& context, const Measure& measure,
       const Condition is_true = rows.TestTrue(value);
       witnesses.push_back(measure.kind == MeasureKind::kAny ? is_true
                                                             : Conjoin(value.not_null, rows.Negate(is_true)));
-    } else {
+    } else if (!saturates) {
       summands.push_back(
           GetSummand(context, summation.inputs[input].shape, value, summation.inputs[input].counts));
     }
@@ -189,6 +204,8 @@ SecretValue SumMeasure(const SecureContext& context, const Measure& measure,
                               measure.kind == MeasureKind::kAny
                                   ? has_witness
                                   : context.GetRows(summation.output_shape).Negate(has_witness));
+  } else if (saturates) {
+    result = SumWithSaturation(context, measure, contributions, summation);
   } else {
     const std::optional<ValueId> total = measure.kind == MeasureKind::kSum
                                              ? SumByPlanes(context, contributions.front(), summation)

@@ -18,6 +18,7 @@ struct Measure {
   Function function = Function::kNone;
   PlanColumn column;
   ValueBounds bounds;  // of the result
+  bool may_saturate = false;  // as in plan/analysis/saturating_counts.h
 };
 
 // Throws UserError if `call` has no form on shares.
@@ -56,6 +57,8 @@ struct Summation {
   RowMap sum;
   // If set, TestAny first offers it one condition per input, and counts the rows only if it returns nothing.
   std::function<std::optional<Condition>(const std::vector<Condition>&)> disjoin;
+  // If set, it reduces one value per input, and computes the sums that may saturate instead of `sum`.
+  std::function<SecretValue(const std::vector<SecretValue>&, const Combiner&)> combine;
 
   // Holds where some row that counts satisfies its input's entry of `conditions`.
   Condition TestAny(const SecureContext& context, const std::vector<Condition>& conditions) const;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <span>
 
-#include "common/error.h"
 #include "secure/equality_grouping.h"
 #include "secure/equality_key.h"
 #include "secure/key_extremes.h"
@@ -28,14 +27,16 @@ class DenseReducer final : public Reducer {
       : context_(context),
         builder_(context.GetBuilder()),
         row_count_(CountRows(blocks)),
+        columns_(columns),
         groups_(ListDenseGroups(builder_, blocks, columns)) {
     std::map<ColumnId, std::vector<SqlValue>> domains;
     for (const ColumnId column : columns)
       domains[column] = ListPossibleValues(UniteColumnBounds(blocks, column));
     for (const Block& block : blocks) {
       shapes_.push_back(block.shape);
-      applied_conditions_.push_back(FindKeyCondition(block, columns));
-      std::vector<Condition> conditions = {applied_conditions_.back()};
+      Block& keys = keys_.emplace_back(Block{block.shape, FindKeyCondition(block, columns)});
+      for (const ColumnId column : columns) keys.columns[column] = block.columns.at(column);
+      std::vector<Condition> conditions = {keys.is_valid};
       for (const ColumnId column : columns) conditions = Refine(conditions, block, column, domains[column]);
       std::vector<ValueId>& indicators = indicators_.emplace_back();
       for (const Condition& condition : conditions)
@@ -47,7 +48,19 @@ class DenseReducer final : public Reducer {
   Block GetGroups() const override { return groups_; }
   size_t GetMaxGroupSize() const override { return row_count_; }
   Condition GetAppliedCondition(size_t block_index) const override {
-    return applied_conditions_[block_index];
+    return keys_[block_index].is_valid;
+  }
+
+  // It adds one round per halving of the rows, and its buckets are cheap only if a party knows the groups.
+  bool PrefersSaturation() const override {
+    constexpr size_t kMinRowCount = size_t{1} << 16;
+    if (row_count_ < kMinRowCount) return false;
+    if (columns_.empty()) return true;
+    const std::optional<int> party = FindPartyKnowingColumns(builder_, keys_, columns_);
+    return party && std::ranges::all_of(keys_, [&](const Block& block) {
+      return block.shape.partition_count == shapes_.front().partition_count &&
+             std::ranges::all_of(block.is_valid.terms, [&](ValueId term) { return builder_.FindKnowingParty(term) == party; });
+    });
   }
 
   std::optional<Condition> TestAny(const std::vector<Condition>& conditions) const override {
@@ -85,7 +98,10 @@ class DenseReducer final : public Reducer {
   }
 
   SecretValue Combine(const std::vector<SecretValue>& values, const Combiner& combine) const override {
-    Check(groups_.columns.empty(), "a dense reducer with grouping columns computes only sums");
+    if (!columns_.empty()) {
+ if (!buckets_) buckets_ = MakeBucketReducer(context_, keys_, columns_, std::nullopt);
+ return buckets_->Combine(values, combine);
+}
     std::map<size_t, std::vector<Block>> blocks_by_partition_count;
     for (size_t index = 0; index < values.size(); ++index) {
       blocks_by_partition_count[shapes_[index].partition_count].push_back(
@@ -131,11 +147,13 @@ class DenseReducer final : public Reducer {
   const SecureContext& context_;
   ProgramBuilder& builder_;
   size_t row_count_;
+  std::vector<ColumnId> columns_;
   Block groups_;
   std::vector<Shape> shapes_;
-  std::vector<Condition> applied_conditions_;
+  std::vector<Block> keys_;  // the grouping columns of each block, valid where its applied condition holds
   std::vector<std::vector<ValueId>> indicators_;     // by block, then group
   std::vector<std::vector<Condition>> memberships_;  // what they indicate
+  mutable std::unique_ptr<Reducer> buckets_;  // built by the first Combine
 };
 
 class RowReducer final : public Reducer {

@@ -25,6 +25,8 @@ class Reducer {
   virtual bool CombinesByScan() const { return false; }
   // True if an OR by Combine is expected to cost less than a count and its test.
   virtual bool PrefersScanToCount() const { return false; }
+  // True if a saturating sum by Combine is expected to cost less than a Sum.
+  virtual bool PrefersSaturation() const { return IsRowByRow() || (CombinesByScan() && PrefersScanToCount()); }
   // The terms of a block's validity that Sum applies by itself, so that the caller need not mask by them.
   virtual Condition GetAppliedCondition(size_t /*block_index*/) const { return {}; }
   // The groups in which some row satisfies its block's condition, unless counting those rows costs less.
@@ -52,9 +54,14 @@ Block ListDenseGroups(ProgramBuilder& builder, const std::vector<Block>& blocks,
                       const std::vector<ColumnId>& columns);
 
 // One output row per combination of the domains of `columns`. Costs one indicator per row and
-// combination, which all queries share; a sum is then a dot product. Combine needs `columns` to be empty.
+// combination, which all queries share; a sum is then a dot product. With `columns`, Combine uses buckets.
 std::unique_ptr<Reducer> MakeDenseReducer(const SecureContext& context, const std::vector<Block>& blocks,
                                           const std::vector<ColumnId>& columns);
+
+// The same output rows, for one permutation per measure. `blocks` have one partition count. If `party` knows
+// their `columns`, it sorts them in cleartext, and only the validity terms that it knows are applied.
+std::unique_ptr<Reducer> MakeBucketReducer(const SecureContext& context, const std::vector<Block>& blocks,
+                                           const std::vector<ColumnId>& columns, std::optional<int> party);
 
 // Combines `blocks` row by row; row i of each belongs to the group in row i of `groups`. The validity of
 // `groups` is replaced by the terms that all blocks have, which then need no mask.

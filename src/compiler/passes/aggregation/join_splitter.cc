@@ -132,6 +132,7 @@ ExpressionPtr JoinSplitter::SplitMeasure(const DecomposableCall& measure) {
     return SplitMeasure({measure.function, MakeCase({is_defined, operands[0], operands[1]})});
   }
   if (!side && argument->kind == ExpressionKind::kCase) {
+    if (const ExpressionPtr nested = NestConditions(argument)) return SplitMeasure({measure.function, nested});
     // The conditions become keys, so all pairs of two partial rows take the same branch.
     std::vector<ExpressionPtr> operands = argument->arguments;
     for (size_t index = 0; index < operands.size(); ++index) {
@@ -153,6 +154,25 @@ ExpressionPtr JoinSplitter::SplitMeasure(const DecomposableCall& measure) {
   if (side || !IsBinaryArithmetic(argument, {Function::kAdd, Function::kSubtract, Function::kExactAdd}))
     return SplitProduct(argument);
   return SplitAddition(argument);
+}
+
+// CASE WHEN l AND r THEN x ELSE y END is CASE WHEN r THEN (CASE WHEN l THEN x ELSE y END) ELSE y END.
+ExpressionPtr JoinSplitter::NestConditions(const ExpressionPtr& argument) const {
+  const std::vector<ExpressionPtr>& operands = argument->arguments;
+  if (operands.size() != 3 || !IsCallOf(operands[0], {Function::kAnd}) || !IsConstant(operands[2]) ||
+      CanRaiseError(argument, join_, context_.analyzer))
+    return nullptr;
+  for (const size_t side : {0, 1}) {
+    std::vector<ExpressionPtr> own_conjuncts;
+    std::vector<ExpressionPtr> other_conjuncts;
+    for (const ExpressionPtr& conjunct : SplitConjunction(operands[0]))
+      (FindSide(conjunct) == side ? own_conjuncts : other_conjuncts).push_back(conjunct);
+    if (own_conjuncts.empty() || other_conjuncts.empty()) continue;
+    const ExpressionPtr inner = MakeCase({MakeConjunction(own_conjuncts), operands[1], operands[2]});
+    if (FindSide(inner) == side && !IsFreeKey(inner))
+      return MakeCase({MakeConjunction(other_conjuncts), inner, operands[2]});
+  }
+  return nullptr;
 }
 
 void JoinSplitter::CollectFactors(const ExpressionPtr& expression, Factors& factors) const {

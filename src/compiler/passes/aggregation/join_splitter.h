@@ -38,6 +38,9 @@ class JoinSplitter {
   ExpressionPtr SplitProduct(const ExpressionPtr& product);
   // Whether `expression` is constant, or reads an input of which an owner has one row per join key.
   bool IsFreeKey(const ExpressionPtr& expression) const;
+  // The CASE `argument` with the conjuncts of one input in an inner CASE, which that input can aggregate. Null
+  // unless that saves it a key.
+  ExpressionPtr NestConditions(const ExpressionPtr& argument) const;
   // dividend / 0 in a form that SplitMeasure can split, or null.
   ExpressionPtr DivideByZero(const ExpressionPtr& dividend) const;
   // Null unless `measure` is an extreme of a DOUBLE quotient that reads both sides.
