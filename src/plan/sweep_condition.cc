@@ -129,12 +129,17 @@ bool NeedsMatch(JoinType type, size_t side) {
   return side == 1 ? type != JoinType::kFull : type == JoinType::kInner || type == JoinType::kSemi;
 }
 
+uint64_t BoundRowsPerKey(const ExpressionPtr& condition, const PlanPtr& left, const PlanPtr& right,
+                         PlanAnalyzer& analyzer) {
+  const EquiJoinKeys keys = GetEquiJoinKeys(condition, left, right);
+  return std::min(analyzer.GetGroupSizeBound(left, GetPlainColumns(keys.left)),
+                  analyzer.GetGroupSizeBound(right, GetPlainColumns(keys.right)));
+}
+
 bool HasManyRowsPerKey(const ExpressionPtr& condition, const PlanPtr& left, const PlanPtr& right,
                        PlanAnalyzer& analyzer) {
   constexpr uint64_t kMaxRowsPerKeyOfOrdinaryJoin = 32;
-  const EquiJoinKeys keys = GetEquiJoinKeys(condition, left, right);
-  return analyzer.GetGroupSizeBound(right, GetPlainColumns(keys.right)) > kMaxRowsPerKeyOfOrdinaryJoin &&
-         analyzer.GetGroupSizeBound(left, GetPlainColumns(keys.left)) > kMaxRowsPerKeyOfOrdinaryJoin;
+  return BoundRowsPerKey(condition, left, right, analyzer) > kMaxRowsPerKeyOfOrdinaryJoin;
 }
 
 }  // namespace tercet

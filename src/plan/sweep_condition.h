@@ -45,4 +45,10 @@ bool HasManyRowsPerKey(const ExpressionPtr& condition, const PlanPtr& left, cons
 // condition on all rows of the inputs.
 bool ComparesInputs(const ExpressionPtr& conjunct, const PlanPtr& join);
 
+// A bound on the rows per equi-join key of `condition`, in the input that has fewer.
+uint64_t BoundRowsPerKey(const ExpressionPtr& condition, const PlanPtr& left, const PlanPtr& right,
+                         PlanAnalyzer& analyzer);
+// Each row of a key costs one lookup. Up to this many are cheaper than combining them first.
+inline constexpr uint64_t kMaxLookedUpRowsPerKey = 8;
+
 }  // namespace tercet

@@ -243,7 +243,8 @@ class BoundsDeriver {
       bounds = UniteBounds(argument, function == Function::kLag || function == Function::kLead
                                          ? GetBounds(call.arguments.back())
                                          : argument);
-      bounds.is_nullable = true;
+      bounds.is_nullable = can_be_empty || !HasProperty(function, FunctionProperty::kArgumentOfExtreme) ||
+                           GetBounds(call.arguments.at(1)).is_nullable;
     } else if (type == kVarcharType && (function == Function::kStringAgg || function == Function::kList)) {
       BoundConcatenationLength(call, argument, row_count.maximum, bounds);
     }

@@ -37,9 +37,10 @@ class GroupJoin final : public JoinMethod {
         result_(request.MakeCandidates(
             key_, "on the " + index_.GetName() + ", by counting the owners of each key")) {}
 
-  // False if the method does not apply.
-  bool PlanClasses() {
-    if (!ClassifyColumns()) return false;
+  // False if the method does not apply. With `separates_constants`, only `<>` excludes sources, and the
+  // constants of other conjuncts, such as `a.month = b.month`, form classes.
+  bool PlanClasses(bool separates_constants) {
+    if (!ClassifyColumns(separates_constants)) return false;
     const std::vector<Block>& blocks = request_.build.blocks;
     const std::vector<std::vector<size_t>> sources = GroupByConstants(blocks, source_columns_);
     std::vector<Block> first_blocks;
@@ -110,7 +111,7 @@ class GroupJoin final : public JoinMethod {
   }
 
   // False if later operators need the single matches.
-  bool ClassifyColumns() {
+  bool ClassifyColumns(bool separates_constants) {
     const bool outputs_matches = request_.node->GetIf<Join>()->type <= JoinType::kFull;
     RowUses uses = outputs_matches ? request_.options.uses : RowUses{.can_merge_rows = true};
     const ColumnSet build_columns = GetColumns(request_.build_plan);
@@ -129,6 +130,10 @@ class GroupJoin final : public JoinMethod {
       aggregations_ = std::move(extremes);
     } else {
       for (const ExpressionPtr& conjunct : residuals) uses.read_columns.merge(GetColumns(conjunct));
+    }
+    for (const ExpressionPtr& conjunct : decided_conjuncts_) {
+      if (separates_constants && !IsCallOf(conjunct, {Function::kNotEqual}))
+        uses.read_columns.merge(GetColumns(conjunct));
     }
     for (const KeyPair& pair : key_) {
       if (aggregations_.contains(pair.build->column)) return false;
@@ -258,12 +263,15 @@ class GroupJoin final : public JoinMethod {
 }  // namespace
 
 std::unique_ptr<JoinMethod> PlanGroupJoin(const JoinRequest& request) {
-  std::optional<std::vector<KeyPair>> key = FindIndexKey(request);
+  const std::optional<std::vector<KeyPair>> key = FindIndexKey(request);
   if (!key || HasOneSpace(request.build.blocks) ||
       request.probe.blocks.size() * request.build.blocks.size() > kMaxComparedBlocks)
     return nullptr;
-  auto method = std::make_unique<GroupJoin>(request, std::move(*key));
-  return method->PlanClasses() ? std::move(method) : nullptr;
+  for (const bool separates_constants : {false, true}) {
+    auto method = std::make_unique<GroupJoin>(request, *key);
+    if (method->PlanClasses(separates_constants)) return method;
+  }
+  return nullptr;
 }
 
 }  // namespace tercet

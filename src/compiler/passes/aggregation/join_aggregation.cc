@@ -6,6 +6,7 @@
 
 #include "compiler/passes/aggregation/join_splitter.h"
 #include "compiler/passes/joins/band_buckets.h"
+#include "compiler/passes/joins/enumerate_join_values.h"
 #include "compiler/passes/joins/null_padding.h"
 #include "compiler/passes/joins/sweep_residuals.h"
 #include "plan/expression_simplifier.h"
@@ -17,8 +18,6 @@ namespace {
 
 // The most copies of the probe rows that a sweep sorts, one per combination of the build side's keys.
 constexpr uint64_t kMaxProbeCopies = 16;
-// A side that is unique only per owner costs one lookup for each.
-constexpr size_t kMaxLookedUpOwners = 8;
 
 class JoinAggregator {
  public:
@@ -171,6 +170,10 @@ class JoinAggregator {
     for (const size_t side : {0, 1}) splitter_.GetRequirement(side).grouped_columns = grouped;
   }
 
+  bool HasManyOwners(const PlanPtr& input) const {
+    return context_.IsLocal(input) && context_.analyzer.GetPlacement(input).owners.size() > kMaxLookedUpRowsPerKey;
+  }
+
   // True if `side` is unique on `join_keys`, or is so at each of few owners and would not become unique by
   // combining them.
   bool IsLookupSide(size_t side, const ColumnSet& join_keys) {
@@ -179,7 +182,7 @@ class JoinAggregator {
     const auto is_other_key = [&](const AggregationRequirement::Item& item) {
       return item.IsKey() && !ReadsOnly(partial.values.at(item.placeholder), join_keys);
     };
-    return context_.analyzer.GetPlacement(partial.plan).owners.size() <= kMaxLookedUpOwners &&
+    return context_.analyzer.GetPlacement(partial.plan).owners.size() <= kMaxLookedUpRowsPerKey &&
            context_.analyzer.IsUniquePerOwner(partial.plan, join_keys) &&
            std::ranges::any_of(splitter_.GetRequirement(side).items, is_other_key);
   }
@@ -203,7 +206,8 @@ class JoinAggregator {
     for (const size_t side : {1, 0}) {
       const AggregationRequirement& requirement = splitter_.GetRequirement(side);
       const bool is_grouped_above = !requirement.ListKeys().empty() && requirement.IsGroupedAbove();
-      const bool stays_with_owners = side == 0 && context_.IsLocal(sides_[0].plan);
+      const bool stays_with_owners = side == 0 && context_.IsLocal(sides_[0].plan) &&
+          !(join_.type == JoinType::kInner && HasManyOwners(sides_[1].plan));
       const bool is_looked_up =
           side == 1 && join_.type == JoinType::kLeft && !context_.IsPublic(sides_[1].plan);
       const bool is_many_to_many = !has_lookup_side();
@@ -245,6 +249,13 @@ class JoinAggregator {
 
 PartialAggregate AggregateBelowJoin(const PlanPtr& plan, const AggregationRequirement& requirement,
                                     PassContext& context) {
+  ColumnSet key_columns;
+  for (const ExpressionPtr& key : requirement.ListKeys()) key_columns.merge(GetColumns(key));
+  const bool outputs_pairs = plan->GetIf<Join>()->type <= JoinType::kFull;
+  if (const PlanPtr equi_join = outputs_pairs ? EnumerateComparedValues(plan, key_columns, context) : nullptr) {
+    PartialAggregate result = JoinAggregator(equi_join, context).Aggregate(requirement);
+    if (result.plan != equi_join) return result;
+  }
   return JoinAggregator(plan, context).Aggregate(requirement);
 }
 

@@ -4,6 +4,7 @@
 
 #include "compiler/passes/aggregation/join_splitter.h"
 #include "compiler/passes/joins/band_buckets.h"
+#include "compiler/passes/joins/enumerate_join_values.h"
 #include "compiler/passes/joins/sweep_residuals.h"
 #include "plan/band_condition.h"
 #include "plan/expression_traits.h"
@@ -59,6 +60,8 @@ PlanPtr ReduceJoin(const PlanPtr& plan, const Join& join, PassContext& context) 
                           return IsCallOf(conjunct, {Function::kOr}) ||
                                  (IsOrderComparison(conjunct) && IsConstant(conjunct->arguments[1]));
                         });
+  if (const PlanPtr equi_join = is_range ? EnumerateComparedValues(plan, {}, context) : nullptr)
+    return ReduceJoin(equi_join, *equi_join->GetIf<Join>(), context);
   JoinSplitter splitter(plan, context);
   ExpressionPtr condition = SplitBandByBuckets(plan, /*tests_left_existence=*/false, splitter, context);
   if (PlanPtr swept = !condition && is_range && !ParseBandCondition(plan, context.analyzer)

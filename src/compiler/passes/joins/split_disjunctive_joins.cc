@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "plan/expression_traits.h"
+#include "plan/sweep_condition.h"
 #include "plan/tie_dependence.h"
 
 namespace tercet {
@@ -95,12 +96,17 @@ PlanPtr SplitJoin(const PlanPtr& plan, const Join& join, PassContext& context) {
   const auto has_equality = [&](const ExpressionPtr& condition) {
     return !GetEquiJoinKeys(condition, plan->inputs[0], plan->inputs[1]).left.empty();
   };
-  if (join.type == JoinType::kFull || has_equality(join.condition) || CanFail(join.condition)) return plan;
+  if (join.type == JoinType::kFull || CanFail(join.condition)) return plan;
+  const bool has_key = has_equality(join.condition);
+  if (has_key && (join.type < JoinType::kFull ||
+                  BoundRowsPerKey(join.condition, plan->inputs[0], plan->inputs[1], analyzer) <= kMaxLookedUpRowsPerKey))
+    return plan;
   std::vector<ExpressionPtr> conjuncts = SplitConjunction(join.condition);
   const auto disjunction = std::ranges::find_if(conjuncts, [&](const ExpressionPtr& conjunct) {
     const std::vector<ExpressionPtr> alternatives = ListAlternatives(conjunct);
     return alternatives.size() > 1 && alternatives.size() <= kMaxOperandCount &&
-           std::ranges::all_of(alternatives, has_equality);
+           (has_key ? IsCallOf(conjunct, {Function::kOr}) && !ParseSweepCondition({conjunct}, plan->inputs[0], plan->inputs[1])
+                    : std::ranges::all_of(alternatives, has_equality));
   });
   if (disjunction == conjuncts.end() || DependsOnTies(analyzer, plan)) return plan;
   const uint64_t smaller_row_count =
