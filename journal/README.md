@@ -11,6 +11,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Large public tables](public_tables.md)
 - [Power loss, failing disks and size limits](storage_faults.md)
 - [Failures that became data](failed_inputs.md)
+- [Reading banks' own sources](external_sources.md)
+- [Encryption at rest](encryption_at_rest.md)
 
 ## SQL and its meaning
 
@@ -46,6 +48,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Quotients in plans](quotients_in_plans.md)
 - [Rings sized by a column's total](column_totals.md)
 - [Sizes from approved queries](approved_sizes.md)
+- [Planner designs that are not in the tree](unfinished_designs.md)
 
 ## Secret operators
 
@@ -67,6 +70,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Extremes per key by a tournament](segmented_tournament.md)
 - [Narrower rings and operands in mid-size reports](narrow_operands.md)
 - [Sorting across partitions](sort_across_partitions.md)
+- [Pairs without a sort, and compactions that keep blocks aligned](product_expansion.md)
 
 ## Protocols and circuits
 
@@ -83,6 +87,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The inner loops of the secret stage](vector_kernels.md)
 - [Constant factors of every night](constant_factors.md)
 - [Protocol changes for the full-scale batch](full_scale_protocol_bytes.md)
+- [Sharing a bit in a wide ring for 16 bits](compressed_bit_sharing.md)
 
 ## Local stage
 
@@ -136,6 +141,9 @@ Each file records one design decision: the problem, the options with their numbe
 - [The PostgreSQL protocol](postgres_protocol.md)
 - [The types of clients' parameters](parameter_types.md)
 - [The web page, the metrics and the deployment](monitoring.md)
+- [Answers as tables](answer_tables.md)
+- [Views and macros](views.md)
+- [A gateway, and certificates from an external CA](gateway_and_ca.md)
 
 ## Tests and structure
 
@@ -163,3 +171,5 @@ Each file records one design decision: the problem, the options with their numbe
 - [The example's night and a power loss on real machines](power_loss_run.md)
 - [A month with one fault each night](fault_month.md)
 - [The register's night on real machines](register_run.md)
+- [The transmission night: baseline](transmission_baseline.md)
+- [The register's third run on real machines](register_third_run.md)
