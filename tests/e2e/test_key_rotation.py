@@ -24,7 +24,13 @@ class Deployment:
         """Issue the missing keys, and distribute the federation file."""
         policy = POLICY
         for name in ORGANIZATIONS:
-            policy += self.tercet.run("init", f"--organization={name}", *self.addresses[name]).stdout
+            policy += self.tercet.run(
+                "init",
+                # The default ports of these listeners are not reserved.
+                *["--postgres-port=0", "--web-port=0", "--metrics-host=none"],
+                f"--organization={name}",
+                *self.addresses[name],
+            ).stdout
         for name in ORGANIZATIONS:
             (self.tercet.directory / name / "federation.toml").write_text(policy + extra_lines_of_south)
             shutil.copy(self.federation.directory / "schema.sql", self.tercet.directory / name)
