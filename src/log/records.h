@@ -20,7 +20,7 @@
 namespace tercet {
 
 // The format that this program writes. A log is replayed through its rules, so each format keeps its own.
-inline constexpr int kRecordFormat = 4;
+inline constexpr int kRecordFormat = 5;
 
 // Snapshot versions by table, then owner (the publisher, for a public table). A version is the index of
 // the snapshot's log entry, or the preceding version plus one if that is larger.
