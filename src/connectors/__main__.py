@@ -49,7 +49,7 @@ def main() -> None:
         result = {"error": request.redact_credentials(f"{type(error).__name__}: {error}")}
     request.worker_pipe.send_frame(b"R", json.dumps(result).encode())
     if request.held_connection is not None:
-        signal.pause()  # until the worker kills this process
+        signal.pause()  # until the worker kills this process or closes the pipe
 
 
 if __name__ == "__main__":

@@ -1,58 +1,66 @@
 """Any database with an ADBC driver. One statement reads the table, since ADBC has no shared snapshots."""
 
-import re
-from typing import Any
-
 import pyarrow
-from adbc_driver_manager import AdbcConnection, AdbcDatabase, AdbcStatement
 
+import postgresql_source
+from adbc_database import DATABASE_KEYS, Database, quote_identifier
 from connector_request import Request, Result, UserError
 from parquet_output import ShardWriter
 
-KEYS = {"driver", "entrypoint", "uri"}
+KEYS = DATABASE_KEYS
 HAS_VERSIONS = False
-IDENTIFIER = r'(?:[^\W\d]\w*|"[\w $-]+")'
-
-
-class Database:
-    def __init__(self, request: Request) -> None:
-        if not re.fullmatch(rf"{IDENTIFIER}(?:\.{IDENTIFIER}){{0,2}}", request.location):
-            raise UserError('--from must name a table or view, such as risk.loans or risk."Loans"')
-        options = {key: request.get_option(key) for key in ["driver", "uri"]}
-        if entrypoint := request.get_option("entrypoint", ""):
-            options["entrypoint"] = entrypoint
-        self.request = request
-        self.connection = AdbcConnection(AdbcDatabase(**options))
-
-    def execute_statement(self, sql: str) -> None:
-        with AdbcStatement(self.connection) as statement:
-            statement.set_sql_query(sql)
-            statement.execute_update()
-
-    def query_table(self, sql: str) -> pyarrow.Table:
-        with AdbcStatement(self.connection) as statement, open_reader(statement, sql) as reader:
-            return reader.read_all()
-
-    def query_row(self, sql: str) -> Any:
-        return self.query_table(sql).to_pylist()[0]
-
-    def export_query(self, sql: str) -> Result:
-        writer = ShardWriter(self.request)
-        with AdbcStatement(self.connection) as statement, open_reader(statement, sql) as reader:
-            writer.write_file(f"shard {self.request.shard_index}", reader.schema, reader)
-        return writer.get_result()
-
-
-def open_reader(statement: AdbcStatement, sql: str) -> pyarrow.RecordBatchReader:
-    statement.set_sql_query(sql)
-    stream, _ = statement.execute_query()
-    return pyarrow.RecordBatchReader.from_stream(stream)
 
 
 def plan_read(request: Request) -> Result:
     return request.make_plan("", 1)
 
 
+def format_intervals(values: pyarrow.Array) -> pyarrow.Array:
+    """Parquet has no such type, so it becomes text."""
+    if not pyarrow.types.is_interval(values.type):
+        return values
+    texts: list[str | None] = []
+    for value in values.to_pylist():
+        if value is None:
+            texts.append(None)
+            continue
+        microseconds, nanoseconds = divmod(value.nanoseconds, 1000)
+        if nanoseconds:
+            raise UserError("an interval has nanoseconds, which would be lost; round it in a view")
+        texts.append(f"{value.months} months {value.days} days {microseconds} microseconds")
+    return pyarrow.array(texts, pyarrow.string())
+
+
+def check_sqlite_storage_classes(database: Database, schema: pyarrow.Schema) -> None:
+    """The driver gives a column one type: it prints a REAL with 7 digits, and rounds a large INTEGER."""
+    for field in schema:
+        name = quote_identifier(field.name)
+        condition = f"typeof({name}) = 'real'"
+        if pyarrow.types.is_floating(field.type):
+            condition = f"typeof({name}) = 'integer' AND {name} <> CAST({name} AS REAL)"
+        if database.query_rows(f"SELECT 1 FROM {database.request.location} WHERE {condition} LIMIT 1"):
+            raise UserError(
+                f"column {field.name} mixes storage classes, so SQLite's driver would round its numbers; "
+                "cast it to one type in a view"
+            )
+
+
 def read_shard(request: Request) -> Result:
+    database = Database(request)
+    vendor_name = database.get_vendor_name()
+    if vendor_name == "PostgreSQL":
+        return postgresql_source.read_relation(database)
+    writer = ShardWriter(request)
     # Dialects differ in how they quote column names.
-    return Database(request).export_query(f"SELECT * FROM {request.location}")
+    with database.open_reader(f"SELECT * FROM {request.location}") as reader:
+        names = request.select_columns(reader.schema.names)
+        indices = [index for index, name in enumerate(reader.schema.names) if name in names]
+
+        def convert_batch(batch: pyarrow.RecordBatch) -> pyarrow.RecordBatch:
+            return pyarrow.record_batch([format_intervals(batch.column(index)) for index in indices], names)
+
+        schema = convert_batch(pyarrow.RecordBatch.from_pylist([], reader.schema)).schema
+        writer.write_file(f"shard {request.shard_index}", schema, map(convert_batch, reader))
+    if vendor_name == "SQLite":
+        check_sqlite_storage_classes(database, schema)
+    return writer.get_result()

@@ -15,7 +15,9 @@ Result = dict[str, Any]
 
 COMMON_KEYS = {"kind", "command", "readers_per_worker"}
 CREDENTIAL_KEYS = {"uri", "access_key_id", "secret_access_key", "session_token", "catalog_uri"}
+HEADER_KEYS = {"access_key_id", "session_token"}  # sent in HTTP headers
 MAX_READERS_PER_WORKER = 64
+MIN_REDACTED_LENGTH = 6
 
 
 class UserError(Exception):
@@ -32,6 +34,7 @@ class Request:
         self.location: str = fields["source"]["location"]
         self.version: str = fields["source"]["version"]
         self.columns: list[str] = fields["columns"]
+        self.column_types: list[str] = fields["column_types"]
         self.worker_count: int = fields["worker_count"]
         self.is_plan: bool = fields["pin"] is None
         self.pin: str = fields["pin"] or ""
@@ -64,6 +67,8 @@ class Request:
                     raise UserError(f'{key} must be {{ file = "/PATH" }} or {{ environment = "NAME" }}')
             if not value:  # a library would fall back on its default credential chain
                 raise UserError(f"{name}, which supplies {key}, is unset or empty")
+            if key in HEADER_KEYS and not (value.isascii() and value.isprintable()):
+                raise UserError(f"{name}, which supplies {key}, must have one line of printable ASCII")
             self.credentials[key] = value
 
     def replace_environment(self) -> None:
@@ -78,15 +83,22 @@ class Request:
         os.chdir(self.data_directory)  # PyIceberg reads a configuration file from the working directory
 
     def redact_credentials(self, message: str) -> str:
-        """A driver may quote any part of a malformed URI, so each token of a password is removed too."""
-        secrets = set(self.credentials.values())
+        """A library may quote any part of a secret, and escape some characters, so parts are removed too."""
+        secrets = {value for key, value in self.credentials.items() if not key.endswith("uri")}
         for value in self.credentials.values():
-            for password in re.findall(r"://[^:]*:(.*)@", value) + re.findall(
+            for password in re.findall(r"(?s)://[^:]*:(.*)@", value) + re.findall(
                 r"(?i)(?:password|pwd|token|secret)\s*=\s*('[^']*'|[^&;\s]*)", value
             ):
                 secrets |= {password, unquote(password), *re.split(r"[@/:?&=,'\s]", password)}
-        pattern = "|".join(map(re.escape, sorted(filter(None, secrets), key=len, reverse=True)))
-        return (re.sub(pattern, "***", message) if pattern else message).strip()
+        parts = set(self.credentials.values())
+        for secret in filter(None, secrets):
+            length = min(len(secret), MIN_REDACTED_LENGTH)
+            parts |= {secret[offset : offset + length] for offset in range(len(secret) - length + 1)}
+        characters = list(message)
+        for part in parts:
+            for match in re.finditer(f"(?={re.escape(part)})", message):
+                characters[match.start() : match.start() + len(part)] = "\0" * len(part)
+        return re.sub("\0+", "***", "".join(characters)).strip()
 
     def get_max_shard_count(self) -> int:
         reader_count = self.declaration.get("readers_per_worker", 1)
@@ -108,6 +120,10 @@ class Request:
         if not names:
             raise UserError(f"it has none of the columns {', '.join(self.columns)}")
         return names
+
+    def get_column_type(self, source_column: str) -> str:
+        """In the table's schema, for a result of select_columns."""
+        return self.column_types[[name.lower() for name in self.columns].index(source_column.lower())]
 
     def resolve_location(self) -> str:
         """The URL or path of the location, which must be below the declared `root`."""

@@ -2,15 +2,19 @@
 
 import hashlib
 import json
-from collections.abc import Iterable
+import re
 from pathlib import PurePosixPath
+from typing import Any
+from urllib.parse import quote, unquote
 
 import pyarrow
 import pyarrow.dataset
+import pyarrow.fs
 from deltalake import DeltaTable
 from deltalake.exceptions import DeltaProtocolError, TableNotFoundError
 
 from connector_request import Request, Result, UserError
+from data_file_checks import READ_OPTIONS, check_data_file
 from object_store import STORE_KEYS, ObjectStore
 from parquet_output import ShardWriter
 
@@ -33,58 +37,107 @@ def get_storage_options(request: Request, url: str) -> dict[str, str]:
     } | ({"AWS_SESSION_TOKEN": store.session_token} if store.session_token else {})
 
 
-def open_dataset(request: Request, version: int | None) -> tuple[pyarrow.dataset.Dataset, str]:
+def open_table(request: Request, version: int | None) -> tuple[DeltaTable, pyarrow.dataset.Dataset, str]:
     """Also return its pin. A table that was created again has the same versions, but other files."""
     url = request.resolve_location()
-    # In nanoseconds, Spark's INT96 timestamps would overflow after the year 2262.
-    read_options = pyarrow.dataset.ParquetReadOptions(coerce_int96_timestamp_unit="us")
+    storage_options = get_storage_options(request, url)
+    if storage_options:  # delta-rs parses it as a URL
+        location = request.location.removesuffix("/")
+        url = url.removesuffix(location) + quote(location)
     try:
-        table = DeltaTable(url, storage_options=get_storage_options(request, url))
+        table = DeltaTable(url, storage_options=storage_options)
         if version is not None and version != table.version():
             if version > table.version():
                 raise UserError(f"the table has no version {version}; its latest is {table.version()}")
             table.load_as_version(version)
-        dataset = table.to_pyarrow_dataset(parquet_read_options=read_options)
+        dataset = table.to_pyarrow_dataset()
     except (DeltaProtocolError, TableNotFoundError) as error:
         raise UserError(f"it is not a Delta table that delta-rs can read: {error}") from error
     paths_hash = hashlib.sha256(json.dumps(sorted(dataset.files)).encode()).hexdigest()
-    return dataset, json.dumps([table.version(), paths_hash])
+    return table, dataset, json.dumps([table.version(), paths_hash])
+
+
+def check_commits(file_system: pyarrow.fs.FileSystem, version: int) -> None:
+    """delta-rs takes an empty file for a commit without actions. Those up to a checkpoint are not read."""
+    entries = file_system.get_file_info(pyarrow.fs.FileSelector("_delta_log"))
+    for entry in sorted(
+        entries, key=lambda entry: (entry.base_name[:20], entry.extension != "json"), reverse=True
+    ):
+        match = re.fullmatch(r"(\d{20})\.(json|checkpoint\..*)", entry.base_name)
+        if match is None or int(match[1]) > version:
+            continue
+        if entry.size == 0:
+            raise UserError(f"{entry.path} is empty; restore it, or read an earlier --source-version")
+        if match[2] != "json":
+            return
 
 
 def plan_read(request: Request) -> Result:
     if request.version and not request.version.isdecimal():
         raise UserError(f"--source-version of a Delta table must be a number, not {request.version}")
-    dataset, pin = open_dataset(request, int(request.version) if request.version else None)
+    table, dataset, pin = open_table(request, int(request.version) if request.version else None)
+    check_commits(dataset.filesystem, table.version())
     return request.make_plan(pin, len(dataset.files))
 
 
-def read_fragment(
-    fragment: pyarrow.dataset.Fragment, table_schema: pyarrow.Schema, columns: list[str]
-) -> Iterable[pyarrow.RecordBatch]:
-    """Delta's names are case-insensitive, whereas Arrow reads a column of another letter case as NULLs."""
-    file_names = {name.lower(): name for name in fragment.physical_schema.names}
-    projection = {}
-    for name in columns:
-        file_name = name if name in fragment.physical_schema.names else file_names.get(name.lower(), name)
-        if file_name != name:
-            table_schema = table_schema.append(table_schema.field(name).with_name(file_name))
-        projection[name] = pyarrow.dataset.field(file_name)
-    yield from fragment.to_batches(schema=table_schema, columns=projection, use_threads=False)
+def list_data_files(table: DeltaTable) -> dict[str, tuple[int | None, dict[str, pyarrow.Scalar]]]:
+    """The row count and the partition values of each, by path. The log's other statistics may be wrong."""
+    actions = pyarrow.table(table.get_add_actions(flatten=False))
+    has_partitions = bool(table.metadata().partition_columns)
+    return {
+        unquote(path): (
+            actions["num_records"][index].as_py(),
+            dict(actions["partition"][index]) if has_partitions else {},
+        )
+        for index, path in enumerate(actions["path"].to_pylist())
+    }
+
+
+def format_partition_value(name: str, value: pyarrow.Scalar) -> Any:
+    if pyarrow.types.is_binary(value.type) and b"\\u" in (value.as_py() or b""):
+        raise UserError(f"delta-rs cannot decode the binary partition column {name}; partition by another")
+    return pyarrow.dataset.scalar(value)
+
+
+def copy_data_file(
+    writer: ShardWriter,
+    file: pyarrow.NativeFile,
+    file_name: str,
+    schema: pyarrow.Schema,
+    row_count: int | None,
+    partition_values: dict[str, pyarrow.Scalar],
+) -> None:
+    fragment = pyarrow.dataset.ParquetFileFormat(pre_buffer=True, **READ_OPTIONS).make_fragment(file)
+    # Delta's names are case-insensitive, whereas Arrow reads a column of another letter case as NULLs.
+    physical_names = {name.lower(): name for name in fragment.physical_schema.names}
+    projection, file_fields = {}, []
+    for field in schema:
+        name = field.name
+        if name in partition_values:
+            projection[name] = format_partition_value(name, partition_values[name])
+            continue
+        physical_name = (
+            name if name in fragment.physical_schema.names else physical_names.get(name.lower(), name)
+        )
+        file_fields.append(field.with_name(physical_name))
+        projection[name] = pyarrow.dataset.field(physical_name)
+    file_schema = pyarrow.schema(file_fields)
+    calendar_marks = check_data_file(file, file_name, row_count, file_schema.names)
+    batches = fragment.to_batches(schema=file_schema, columns=projection, use_threads=False)
+    writer.write_file(file_name, schema.with_metadata(calendar_marks), batches)
 
 
 def read_shard(request: Request) -> Result:
-    dataset, pin = open_dataset(request, int(json.loads(request.pin)[0]))
+    table, dataset, pin = open_table(request, int(json.loads(request.pin)[0]))
     if pin != request.pin:
         raise UserError("the table has been replaced since the command started; add it again")
     columns = request.select_columns(dataset.schema.names)
     schema = pyarrow.schema([dataset.schema.field(name) for name in columns])
     writer = ShardWriter(request)
-    for fragment in request.select_shard(dataset.get_fragments(), lambda fragment: fragment.path):
-        # The worker needs Spark's marks of the legacy calendar.
-        metadata = fragment.metadata.metadata or {}
-        spark_metadata = {key: metadata[key] for key in metadata if key.startswith(b"org.apache.spark.")}
-        batches = read_fragment(fragment, dataset.schema, columns)
-        writer.write_file(PurePosixPath(fragment.path).name, schema.with_metadata(spark_metadata), batches)
+    data_files = list_data_files(table) if dataset.files else {}
+    for path in request.select_shard(dataset.files, lambda path: path):
+        with dataset.filesystem.open_input_file(path) as file:
+            copy_data_file(writer, file, PurePosixPath(path).name, schema, *data_files[path])
     if not writer.display_names:
         writer.write_file("no data files", schema, [])
     return writer.get_result()

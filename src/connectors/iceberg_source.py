@@ -7,17 +7,29 @@ from typing import Any
 
 import pyarrow.dataset
 import pyarrow.fs
+import pyarrow.orc
 from pyiceberg.catalog.noop import NoopCatalog
 from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.exceptions import NoSuchTableError
 from pyiceberg.expressions import AlwaysTrue
-from pyiceberg.io.pyarrow import ArrowScan, PyArrowFileIO, schema_to_pyarrow
+from pyiceberg.io.pyarrow import (
+    ArrowScan,
+    PyArrowFileIO,
+    _read_all_delete_files,
+    pyarrow_to_schema,
+    schema_to_pyarrow,
+)
+from pyiceberg.manifest import FileFormat
 from pyiceberg.schema import Schema
 from pyiceberg.serializers import FromInputFile
 from pyiceberg.table import StaticTable, Table
+from pyiceberg.table.refs import SnapshotRefType
 from pyiceberg.transforms import IdentityTransform
+from pyiceberg.types import TimestampNanoType, TimestamptzNanoType
 
 from connector_request import Request, Result, UserError
+from data_file_checks import READ_OPTIONS, check_data_file, check_row_count
+from iceberg_manifests import list_tasks
 from object_store import STORE_KEYS, ObjectStore
 from parquet_output import ShardWriter
 
@@ -93,11 +105,12 @@ def find_snapshot_id(table: Table, version: str) -> int | None:
     return int(snapshot.snapshot_id)
 
 
-def list_tasks(table: Table, snapshot_id: int | None) -> list[Any]:
-    try:
-        return [] if snapshot_id is None else list(table.scan(snapshot_id=snapshot_id).plan_files())
-    except ValueError as error:  # as for equality deletes
-        raise UserError(f"it is not an Iceberg table that PyIceberg can read: {error}") from error
+def get_schema_id(table: Table, version: str, snapshot_id: int | None) -> int:
+    """A tag or a snapshot ID has the schema of its time. A branch has the current one, which may be newer."""
+    reference = table.refs().get(version)
+    is_current = not version or (reference and reference.snapshot_ref_type == SnapshotRefType.BRANCH)
+    schema_id = None if is_current else table.snapshot_by_id(snapshot_id).schema_id
+    return int(table.schema().schema_id if schema_id is None else schema_id)
 
 
 def add_partition_defaults(projection: Schema, table: Table, file: Any) -> Schema:
@@ -110,13 +123,35 @@ def add_partition_defaults(projection: Schema, table: Table, file: Any) -> Schem
     return Schema(*(field.model_copy(update=updates.get(field.field_id)) for field in projection.fields))
 
 
+def check_file(table: Table, file: Any, projection: Schema) -> dict[bytes, bytes]:
+    """`file` has rows or deletes. Return the marks of its calendar."""
+    name = PurePosixPath(file.file_path).name
+    with table.io.new_input(file.file_path).open() as stream:
+        if file.file_format == FileFormat.ORC:
+            check_row_count(name, pyarrow.orc.ORCFile(stream).nrows, file.record_count)
+        if file.file_format != FileFormat.PARQUET:
+            return {}
+        field_ids = {
+            field.field_id
+            for field in projection.fields
+            if not isinstance(field.field_type, TimestampNanoType | TimestamptzNanoType)
+        }
+        column_names = []
+        if field_ids:
+            arrow_schema = pyarrow.dataset.ParquetFileFormat().make_fragment(stream).physical_schema
+            file_schema = pyarrow_to_schema(
+                arrow_schema, table.name_mapping(), downcast_ns_timestamp_to_us=True
+            )
+            column_names = [field.name for field in file_schema.fields if field.field_id in field_ids]
+        return check_data_file(stream, name, file.record_count, column_names)
+
+
 def plan_read(request: Request) -> Result:
     table = load_table(request)
     snapshot_id = find_snapshot_id(table, request.version)
-    # A named version has the schema of its time. The current schema may be newer than the last write.
-    schema = table.scan(snapshot_id=snapshot_id if request.version else None).projection()
-    pin = json.dumps([str(table.metadata.table_uuid), snapshot_id, schema.schema_id])
-    return request.make_plan(pin, len(list_tasks(table, snapshot_id)))
+    schema_id = get_schema_id(table, request.version, snapshot_id)
+    pin = json.dumps([str(table.metadata.table_uuid), snapshot_id, schema_id])
+    return request.make_plan(pin, len(list_tasks(table, snapshot_id, request.worker_pipe.report_progress)))
 
 
 def read_shard(request: Request) -> Result:
@@ -128,17 +163,26 @@ def read_shard(request: Request) -> Result:
     table_schema = table.schemas()[schema_id]
     projection = table_schema.select(*request.select_columns(field.name for field in table_schema.fields))
     schema = schema_to_pyarrow(projection, include_field_ids=False)
-    # In nanoseconds, INT96 timestamps would overflow after the year 2262. PyIceberg has no such option.
-    pyarrow.dataset.ParquetFileFormat = functools.partial(
-        pyarrow.dataset.ParquetFileFormat, coerce_int96_timestamp_unit="us"
-    )
+    # PyIceberg has no parameter for these options.
+    pyarrow.dataset.ParquetFileFormat = functools.partial(pyarrow.dataset.ParquetFileFormat, **READ_OPTIONS)
     writer = ShardWriter(request)
-    tasks = list_tasks(table, snapshot_id)
-    for task in request.select_shard(tasks, lambda task: (task.file.file_size_in_bytes, task.file.file_path)):
+    tasks = list_tasks(table, snapshot_id, request.worker_pipe.report_progress)
+    tasks = request.select_shard(tasks, lambda task: (task.file.file_size_in_bytes, task.file.file_path))
+    for delete_file in {file for task in tasks for file in task.delete_files}:
+        check_file(table, delete_file, Schema())
+        request.worker_pipe.report_progress()
+    for task in tasks:
+        calendar_marks = check_file(table, task.file, projection)
         scan = ArrowScan(
             table.metadata, table.io, add_partition_defaults(projection, table, task.file), AlwaysTrue()
         )
-        writer.write_file(PurePosixPath(task.file.file_path).name, schema, scan.to_record_batches([task]))
+        # to_record_batches would return nothing until it has read the whole file.
+        batches = scan._record_batches_from_scan_tasks_and_deletes(
+            [task], _read_all_delete_files(table.io, [task])
+        )
+        writer.write_file(
+            PurePosixPath(task.file.file_path).name, schema.with_metadata(calendar_marks), batches
+        )
     if not writer.display_names:
         writer.write_file("no data files", schema, [])
     return writer.get_result()

@@ -8,6 +8,8 @@ import pyarrow.parquet
 
 from connector_request import Request, Result
 
+MIN_ROW_GROUP_BYTES = 8 << 20
+
 
 class ShardWriter:
     def __init__(self, request: Request) -> None:
@@ -20,8 +22,16 @@ class ShardWriter:
             self.request.worker_pipe.create_file(path) as file,
             pyarrow.parquet.ParquetWriter(file, schema) as writer,
         ):
+            pending_batches, pending_byte_count = [], 0
             for batch in batches:
-                writer.write_table(pyarrow.Table.from_batches([batch]).cast(schema))
+                self.request.worker_pipe.report_progress()
+                pending_batches.append(batch if batch.schema == schema else batch.cast(schema))
+                pending_byte_count += batch.get_total_buffer_size()
+                if pending_byte_count >= MIN_ROW_GROUP_BYTES:
+                    writer.write_table(pyarrow.Table.from_batches(pending_batches, schema))
+                    pending_batches, pending_byte_count = [], 0
+            if pending_batches:
+                writer.write_table(pyarrow.Table.from_batches(pending_batches, schema))
         # Quoted, since the worker would read NAME=VALUE in a display name as a partition's value.
         self.display_names[str(path)] = f"{quote(self.request.location)} ({name})"
 

@@ -6,7 +6,6 @@ then downloads its own objects.
 
 import hashlib
 import json
-import shutil
 from pathlib import Path, PurePosixPath
 from typing import Any
 
@@ -22,6 +21,11 @@ HAS_VERSIONS = False
 CHANGE_MESSAGE = "has changed since the command started; add it again once its export has finished"
 # The worker recognizes these logs of table formats by their files' names, and the others by their own.
 LOG_DIRECTORY_NAMES = {"metadata", "snapshot"}
+DOWNLOAD_CHUNK_BYTES = 1 << 16
+
+
+def select_files(objects: list[Any]) -> list[Any]:
+    return [entry for entry in objects if not entry["Key"].endswith("/")]
 
 
 class Mirror:
@@ -52,13 +56,16 @@ class Mirror:
         entries = []
         paginator = self.client.get_paginator("list_objects_v2")
         for page in paginator.paginate(Bucket=self.bucket, Prefix=prefix, Delimiter=delimiter):
+            self.request.worker_pipe.report_progress()
             entries += page.get("Contents", [])
             entries += [{"Key": entry["Prefix"]} for entry in page.get("CommonPrefixes", [])]
         return entries
 
     def list_objects(self) -> list[Any]:
-        objects = [entry for entry in self.list_entries(self.key + "/") if not entry["Key"].endswith("/")]
-        objects = objects or [entry for entry in self.list_entries(self.key, "/") if entry["Key"] == self.key]
+        """With the markers of directories, since an empty `_temporary` shows an unfinished export."""
+        objects = self.list_entries(self.key + "/")
+        if not select_files(objects):
+            objects = [entry for entry in self.list_entries(self.key, "/") if entry["Key"] == self.key]
         if not objects:
             raise UserError(f"{self.url} has no objects")
         return objects
@@ -95,7 +102,9 @@ class Mirror:
                 raise UserError(f"{entry['Key']} {CHANGE_MESSAGE}") from error
             raise
         with self.request.worker_pipe.create_file(self.get_path(entry["Key"])) as file:
-            shutil.copyfileobj(response["Body"], file)  # botocore checks the length
+            for chunk in response["Body"].iter_chunks(DOWNLOAD_CHUNK_BYTES):  # botocore checks the length
+                self.request.worker_pipe.report_progress()
+                file.write(chunk)
 
 
 def hash_listing(objects: list[Any]) -> str:
@@ -108,7 +117,7 @@ def plan_read(request: Request) -> Result:
     objects = mirror.list_objects()
     mirror.create_placeholders(objects)
     mirror.mirror_ancestors()
-    plan = request.make_plan(hash_listing(objects), len(objects))
+    plan = request.make_plan(hash_listing(objects), len(select_files(objects)))
     return plan | {"mirror_path": str(mirror.get_path(mirror.key))}
 
 
@@ -119,7 +128,7 @@ def read_shard(request: Request) -> Result:
         raise UserError(f"{mirror.url} {CHANGE_MESSAGE}")
     mirror.create_placeholders(objects)
     display_names = {}
-    for entry in request.select_shard(objects, lambda entry: (entry["Size"], entry["Key"])):
+    for entry in request.select_shard(select_files(objects), lambda entry: (entry["Size"], entry["Key"])):
         mirror.download_object(entry)
         display_names[str(mirror.get_path(entry["Key"]))] = f"s3://{mirror.bucket}/{entry['Key']}"
     if hash_listing(mirror.list_objects()) != request.pin:  # an export may still be adding objects

@@ -2,7 +2,9 @@
 
 import io
 import os
+import select
 import struct
+import threading
 from pathlib import Path
 from typing import Any
 
@@ -12,11 +14,23 @@ MAX_DATA_FRAME_BYTES = 1 << 20
 class WorkerPipe:
     def __init__(self, path: Path) -> None:
         self.pipe = path.open("wb")
+        threading.Thread(target=self.exit_when_closed, daemon=True).start()
+
+    def exit_when_closed(self) -> None:
+        """The worker kills only its own child, which may be a wrapper. This process may hold locks."""
+        poller = select.poll()
+        poller.register(self.pipe, select.POLLERR)
+        poller.poll()
+        os._exit(1)
 
     def send_frame(self, frame_type: bytes, payload: bytes | memoryview) -> None:
         self.pipe.write(struct.pack("<cQ", frame_type, len(payload)))
         self.pipe.write(payload)
         self.pipe.flush()
+
+    def report_progress(self) -> None:
+        """The source has supplied data, which restarts the command's timeout."""
+        self.send_frame(b"P", b"")
 
     def create_file(self, path: Path) -> io.BufferedWriter:
         """Close the result before the next call."""

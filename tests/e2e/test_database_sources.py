@@ -1,11 +1,22 @@
 """`tercet snapshot add --source` from PostgreSQL, and from DuckDB as another ADBC driver."""
 
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
 import duckdb
 import psycopg
 import pytest
 
 from harness import wait_until
-from source_harness import ENVIRONMENTS, PASSWORD, PROGRAMS, WORKERS, run_postgresql, run_source_federation
+from source_harness import (
+    ENVIRONMENTS,
+    PASSWORD,
+    PROGRAMS,
+    ROOT,
+    WORKERS,
+    run_postgresql,
+    run_source_federation,
+)
 
 DRIVER = ENVIRONMENTS / "adbc" / "lib" / "libadbc_driver_postgresql.so"
 SALES = """
@@ -104,7 +115,7 @@ def test_only_declared_credentials_are_used_and_none_is_quoted(bank, postgresql)
 
 def test_another_adbc_driver_is_loaded(bank, tmp_path):
     with duckdb.connect(tmp_path / "core.duckdb") as connection:
-        connection.execute(f"CREATE TABLE sales AS {SALES}")
+        connection.execute(f"CREATE TABLE sales AS SELECT *, INTERVAL 5 YEAR AS ignored FROM ({SALES})")
     uri = bank.write_credential("uri", str(tmp_path / "core.duckdb"))
     driver = PROGRAMS.parent / "lib" / "libduckdb.so"
     bank.declare_source("adbc", kind="adbc", driver=driver, entrypoint="duckdb_adbc_init", uri=uri)
@@ -151,3 +162,137 @@ def test_source_can_append_and_replace_a_date(bank, database):
     database.execute("DELETE FROM sales WHERE sale_id < -10")
     bank.add_snapshot("sales", "--replace=due_date=2026-01-02")
     assert bank.query_row() == "5010,125035.00"
+
+
+@pytest.fixture(params=["postgresql", "adbc"])
+def database_of_each_kind(request, bank, database, postgresql):
+    uri = bank.write_credential("uri", postgresql[1])
+    bank.declare_source("adbc", kind=request.param, driver=DRIVER, uri=uri)
+    return database
+
+
+def count_sessions(connection, condition):
+    sql = f"SELECT count(*) FROM pg_stat_activity WHERE backend_type = 'client backend' AND {condition}"
+    return connection.execute(sql).fetchone()[0]
+
+
+def add_during_reloads(bank, monitor, uri, location, *, expected_exit_code):
+    """Each of consecutive transactions reloads `sales`, and commits once the reader and the next one wait."""
+    reload_sql = f"BEGIN; TRUNCATE sales; INSERT INTO sales {SALES}"
+    is_waiting = "wait_event_type = 'Lock' AND application_name"
+    with (
+        ThreadPoolExecutor(2) as executor,
+        psycopg.connect(uri, autocommit=True, application_name="job") as holder,
+        psycopg.connect(uri, autocommit=True, application_name="job") as successor,
+    ):
+        holder.execute(reload_sql)
+        command = executor.submit(bank.add_snapshot, location, expected_exit_code=expected_exit_code)
+        while True:
+            wait_until(lambda: command.done() or count_sessions(monitor, f"{is_waiting} <> 'job'"))
+            if command.done():
+                break
+            reload = executor.submit(successor.execute, reload_sql)
+            wait_until(lambda: count_sessions(monitor, f"{is_waiting} = 'job'"))
+            holder.execute("COMMIT")
+            reload.result()
+            holder, successor = successor, holder
+        holder.execute("COMMIT")
+        return command.result()
+
+
+def test_view_has_all_rows_of_a_table_that_is_reloaded(bank, database_of_each_kind, postgresql):
+    database_of_each_kind.execute("CREATE VIEW report AS TABLE sales")
+    output = add_during_reloads(bank, database_of_each_kind, postgresql[1], "report", expected_exit_code=0)
+    assert "5000 rows" in output
+
+
+def test_reload_of_a_table_that_only_a_function_reads_fails_the_read(bank, database, postgresql):
+    database.execute("""
+        CREATE FUNCTION read_sales() RETURNS SETOF sales STABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN QUERY TABLE sales; END';
+        CREATE VIEW report AS SELECT * FROM read_sales()""")
+    assert "5000 rows" in bank.add_snapshot("report")
+    error = add_during_reloads(bank, database, postgresql[1], "report", expected_exit_code=3)
+    assert "public.sales was truncated" in error
+
+
+def test_schema_that_is_swapped_after_the_plan_fails_the_read(bank, database):
+    database.execute("""
+        CREATE SCHEMA risk; CREATE TABLE risk.loans AS TABLE sales;
+        CREATE SCHEMA staging; CREATE TABLE staging.loans (LIKE sales)""")
+    with bank.pause_after_plan("risk.loans", expected_error="renamed or replaced during the read"):
+        database.execute("""
+            INSERT INTO staging.loans TABLE sales;
+            ALTER SCHEMA risk RENAME TO retired; ALTER SCHEMA staging RENAME TO risk""")
+
+
+@pytest.mark.parametrize("kind", ["postgresql", "adbc"])
+def test_rows_that_row_level_security_would_hide_refuse_the_table(bank, database, postgresql, kind):
+    role = f"{kind}_reader"
+    database.execute(f"""
+        CREATE ROLE {role} LOGIN PASSWORD '{PASSWORD}';
+        ALTER TABLE sales ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY visible ON sales USING (sale_id <= 3000);
+        CREATE VIEW invoked WITH (security_invoker) AS TABLE sales;
+        CREATE VIEW exempt AS TABLE sales;
+        CREATE MATERIALIZED VIEW stored AS TABLE sales;
+        GRANT SELECT ON sales, invoked, stored TO {role};
+        GRANT SELECT (sale_id, "Customer", region, amount, due_date, sold_at) ON exempt TO {role}""")
+    uri = bank.write_credential("uri", postgresql[1].replace("//bank:", f"//{role}:"))
+    bank.declare_source("adbc", kind=kind, driver=DRIVER, uri=uri)
+    for location in ["sales", "invoked"]:
+        assert "row-level security" in bank.add_snapshot(location, expected_exit_code=1)
+    for location in ["exempt", "stored"]:
+        assert "5000 rows" in bank.add_snapshot(location)
+
+
+def test_infinite_and_ancient_dates_addresses_and_money_keep_their_values(bank, database_of_each_kind):
+    database_of_each_kind.execute("""
+        CREATE OR REPLACE VIEW special AS SELECT *, 'EU' AS region, INTERVAL '5 years' AS ignored FROM (VALUES
+            (1, '192.0.2.1'::inet, 1234.5::money, 'infinity'::date, '-infinity'::timestamptz),
+            (2, '198.51.100.0/24', 1::money, '0044-03-15 BC', '0044-03-15 12:00:00.5+00 BC')
+        ) AS rows(sale_id, customer, amount, due_date, sold_at)""")
+    bank.add_snapshot("special")
+    assert bank.query_row("min(customer), max(customer), sum(amount)") == "192.0.2.1,198.51.100.0/24,1235.50"
+    assert bank.query_row("min(due_date), max(due_date), min(sold_at), max(sold_at)") == (
+        "0044-03-15 (BC),infinity,-infinity,0044-03-15 (BC) 12:00:00.5"
+    )
+
+
+def test_connector_behind_a_wrapper_releases_its_lock(bank, database, postgresql):
+    connector = [ENVIRONMENTS / "adbc" / "bin" / "python", ROOT / "src" / "connectors"]
+    command = ["/bin/sh", "-c", '"$@"; exit $?', "wrapper", *connector]
+    uri = bank.write_credential("uri", postgresql[1])
+    bank.declare_source("adbc", kind="postgresql", driver=DRIVER, uri=uri, command=command)
+    bank.add_snapshot("sales")
+    wait_until(lambda: count_sessions(database, "pid <> pg_backend_pid()") == 0)
+
+
+def test_rows_that_arrive_steadily_restart_the_timeout(bank, database):
+    database.execute("""
+        CREATE VIEW slow AS SELECT * FROM sales
+        WHERE CASE WHEN sale_id % 100 = 0 THEN pg_sleep(0.7) IS NOT NULL ELSE true END""")
+    assert "5000 rows" in bank.add_snapshot("slow", "--timeout=30")
+
+
+@pytest.mark.parametrize(
+    "values, arrow_type, is_refused",
+    [
+        ("(1234567.89), ('')", "string", True),
+        ("(9007199254740993), (1.5)", "float64", True),
+        ("(7), ('text')", "string", False),
+        ("(7), (1.5)", "float64", False),
+    ],
+)
+def test_sqlite_column_is_refused_if_its_driver_would_round_a_number(values, arrow_type, is_refused):
+    """No environment has that driver, so Python's module runs the check's queries."""
+    script = f"""
+import sqlite3, types, pyarrow, adbc_source
+connection = sqlite3.connect(":memory:")
+connection.executescript("CREATE TABLE sales (amount); INSERT INTO sales VALUES {values}")
+request = types.SimpleNamespace(location="sales")
+database = types.SimpleNamespace(request=request, query_rows=lambda sql: connection.execute(sql).fetchall())
+adbc_source.check_sqlite_storage_classes(database, pyarrow.schema([("amount", "{arrow_type}")]))"""
+    command = [ENVIRONMENTS / "adbc" / "bin" / "python", "-Bc", script]
+    result = subprocess.run(command, cwd=ROOT / "src" / "connectors", capture_output=True, text=True)
+    assert (result.returncode != 0, "mixes storage classes" in result.stderr) == (is_refused, is_refused)

@@ -1,7 +1,9 @@
 """`tercet snapshot add --source` from objects, Delta tables and Iceberg tables in MinIO."""
 
+import json
 import subprocess
 import textwrap
+import uuid
 
 import pytest
 
@@ -126,9 +128,16 @@ def test_objects_are_read_like_a_directory_unless_they_change(bank, lake):
 def test_unfinished_exports_and_invalid_locations_are_refused(bank, lake):
     lake.declare_source("s3")
     keys = ["new/0.csv", "new/_temporary/1.csv", "old/_delta_log/0.json", "old/region=EU/0.csv"]
+    keys += [f"{name}/region=EU/0.csv" for name in ["s3a", "emrfs", "finished"]]
     lake.put_objects(dict.fromkeys(keys, "1,A,10\n"))
+    lake.run_script("""
+        for key in ["s3a/_temporary/0/", "emrfs/_temporary_$folder$", "finished/", "finished/region=US/"]:
+            bucket.put_object(Key="risk/" + key)""")
+    assert "1 rows from 1 files" in bank.add_snapshot("finished")
     for location, expected_error in [
         ("new", ": lake/risk/new has the subdirectory _temporary"),
+        ("s3a", "has the subdirectory _temporary"),
+        ("emrfs", "has the subdirectory _temporary"),
         ("old/region=EU", "of a Delta Lake table"),
         ("missing", "has no objects"),
         ("../sales", "below the source's root"),
@@ -234,3 +243,166 @@ def test_iceberg_position_deletes_are_applied_and_equality_deletes_refused(bank,
     assert bank.query_row(SELECT_LIST) == "7,30.00,5"
     lake.run_script('add_file(catalog.load_table("local.deletes"), make_rows(0, 3), "EQUALITY_DELETES")')
     assert "equality deletes" in bank.add_snapshot("local.deletes", expected_exit_code=1)
+
+
+def test_no_line_of_a_session_token_is_quoted(bank, lake):
+    lines = ["VG9rZW5PZlRoZVJpc2tEZXBhcnRtZW50", "U2Vjb25kTGluZU9mVGhlVG9rZW4"]
+    lake.declare_source("s3", session_token=bank.write_credential("token", "\n".join(lines)))
+    error = bank.add_snapshot("sales", expected_exit_code=1)
+    assert "session_token, must have one line" in error and not any(line in error for line in lines)
+
+
+def test_delta_values_come_from_the_data_files_whatever_their_statistics(bank, lake):
+    """delta-rs records the null count of a map's values under the name of a column."""
+    lake.declare_source("delta", root=bank.directory)
+    lake.run_script('write_deltalake("statistics", make_rows(0, 6), partition_by="customer")')
+    log_path = next((bank.directory / "statistics" / "_delta_log").glob("*.json"))
+    actions = [json.loads(line) for line in log_path.read_text().splitlines()]
+    for action in actions:
+        if "add" in action:
+            statistics = json.loads(action["add"]["stats"])
+            statistics["nullCount"]["amount"] = 6
+            action["add"]["stats"] = json.dumps(statistics)
+    log_path.write_text("\n".join(map(json.dumps, actions)))
+    bank.add_snapshot("statistics")
+    assert bank.query_row("sum(amount), count(customer)") == "15.00,6"
+
+
+def test_delta_location_is_no_url(bank, lake):
+    lake.declare_source("delta")
+    lake.run_script("""
+        for name, end in [("run", 1), ("run%232", 2), ("run%3F3", 3)]:
+            write_deltalake("s3://lake/risk/" + name, make_rows(0, end), **options)""")
+    assert "2 rows" in bank.add_snapshot("run#2")
+    assert "3 rows" in bank.add_snapshot("run?3")
+
+
+def test_delta_table_with_an_empty_commit_or_a_binary_partition_is_refused(bank, lake):
+    lake.declare_source("delta", root=bank.directory)
+    lake.run_script("""
+        for index in range(3):
+            write_deltalake("commits", make_rows(index, index + 1), mode="append")
+        rows = make_rows(0, 1).drop_columns("customer").append_column("customer", [[b"AB"]])
+        write_deltalake("binary", rows, partition_by="customer")""")
+    (bank.directory / "commits" / "_delta_log" / f"{1:020}.json").write_text("")
+    assert "01.json is empty" in bank.add_snapshot("commits", expected_exit_code=1)
+    assert "1 rows" in bank.add_snapshot("commits", "--source-version=0")
+    assert "binary partition column customer" in bank.add_snapshot("binary", expected_exit_code=1)
+
+
+# `rewrite` replaces a data file of three rows, and returns its size.
+REWRITE_PRELUDE = """
+import pathlib, pyarrow.parquet
+def rewrite(path, sold_at=None, unit="us", marks={}, row_count=3, flips_bit=False, **options):
+    rows = pyarrow.parquet.read_table(path).slice(0, row_count)
+    if sold_at is not None:
+        index = rows.schema.get_field_index("sold_at")
+        field = rows.schema.field(index).with_type(pyarrow.timestamp(unit))
+        rows = rows.set_column(index, field, pyarrow.array([sold_at] * row_count, field.type))
+    options.update(write_page_checksum=True, compression="none", use_dictionary=False, write_statistics=False)
+    pyarrow.parquet.write_table(rows.replace_schema_metadata(marks), path, **options)
+    content = bytearray(pathlib.Path(path).read_bytes())
+    content[content.rindex((1002).to_bytes(8, "little"))] ^= flips_bit
+    pathlib.Path(path).write_bytes(content)
+    return len(content)
+"""
+INT96 = "use_deprecated_int96_timestamps=True"
+YEAR_ONE = "datetime.datetime(1, 1, 2)"
+
+
+@pytest.mark.parametrize("kind", ["delta", "iceberg"])
+@pytest.mark.parametrize(
+    "arguments, expected_exit_code, expected_text",
+    [
+        (f"{YEAR_ONE}, {INT96}", 0, "3 rows"),
+        ("1000, 'ns'", 0, "3 rows"),
+        ("flips_bit=True", 3, "checksum"),
+        ("row_count=2", 1, "has 2 rows, but the table's metadata records 3"),
+        ("1001, 'ns'", 1, "has nanoseconds"),
+        (f"1001, 'ns', {INT96}", 1, "has nanoseconds"),
+        (f"{YEAR_ONE}, marks={{'org.apache.spark.legacyDateTime': ''}}", 1, "legacy calendar"),
+        (f"{YEAR_ONE}, marks={{'writer.date.proleptic': 'false'}}", 1, "legacy calendar"),
+        (f"{YEAR_ONE}, marks={{'org.apache.spark.legacyINT96': ''}}, {INT96}", 1, "legacy calendar"),
+    ],
+)
+def test_data_files_are_checked_like_plain_files(
+    bank, lake, kind, arguments, expected_exit_code, expected_text
+):
+    name = f"checked_{uuid.uuid4().hex}"
+    if kind == "delta":
+        lake.declare_source("delta", root=bank.directory)
+        script = f"""
+write_deltalake("{name}", make_rows(1001, 1004))
+[path] = pathlib.Path("{name}").glob("*.parquet")
+[log_path] = pathlib.Path("{name}").glob("_delta_log/*.json")
+old_size = path.stat().st_size
+new_size = rewrite(path, {arguments})
+log_path.write_text(log_path.read_text().replace(f'"size":{{old_size}}', f'"size":{{new_size}}'))"""
+    else:
+        lake.declare_local_catalog()
+        script = f"""
+create_local_table("{name}", make_rows(0, 3).schema).append(make_rows(1001, 1004))
+rewrite(*pathlib.Path("{name}").glob("data/*.parquet"), {arguments})"""
+    lake.run_script(REWRITE_PRELUDE + script)
+    location = name if kind == "delta" else f"local.{name}"
+    assert expected_text in bank.add_snapshot(location, expected_exit_code=expected_exit_code)
+
+
+def test_iceberg_deletes_apply_if_their_entry_inherits_its_snapshot_id(bank, lake):
+    lake.declare_local_catalog()
+    lake.run_script("""
+        table = create_local_table("inherited", make_rows(0, 3).schema)
+        table.append(make_rows(0, 6))
+        path = next(iter(table.scan().plan_files())).file.file_path
+        manifest.ManifestWriterV2.prepare_entry = lambda writer, entry: entry.__setitem__(1, None) or entry
+        add_file(table, pyarrow.table({"file_path": [path] * 2, "pos": [1, 5]}), "POSITION_DELETES")""")
+    bank.add_snapshot("local.inherited")
+    assert bank.query_row(SELECT_LIST) == "4,9.00,3"
+
+
+def test_iceberg_branch_has_the_current_schema_and_a_snapshot_its_own(bank, lake):
+    lake.declare_local_catalog()
+    lake.run_script("""
+        rows = make_rows(0, 3).append_column("amount_eur", [[10, 20, 30]])
+        table = create_local_table("renamed", rows.schema)
+        table.append(rows)
+        first_id = table.current_snapshot().snapshot_id
+        table.append(rows.slice(0, 0))
+        table.delete("sale_id = 1")
+        table.update_schema().rename_column("amount", "amount_jpy").commit()
+        table.update_schema().rename_column("amount_eur", "amount").commit()
+        with open(table.metadata_location.removeprefix("file://"), "r+") as file:
+            text = file.read().replace(f":{first_id}", ":0")
+            file.seek(0), file.truncate(), file.write(text)""")
+    for version, expected_row in [("main", "2,40.00,1"), ("0", "3,3.00,2")]:
+        bank.add_snapshot("local.renamed", f"--source-version={version}")
+        assert bank.query_row(SELECT_LIST) == expected_row
+
+
+@pytest.mark.parametrize("extra_byte_count", [0, 1])
+@pytest.mark.parametrize("file", ["manifests(table.io)[0].manifest_path", "manifest_list"])
+def test_iceberg_manifest_that_is_cut_after_a_block_is_refused(bank, lake, file, extra_byte_count):
+    name = f"truncated_{uuid.uuid4().hex}"
+    lake.declare_local_catalog()
+    lake.run_script(f"""
+        table = create_local_table("{name}", make_rows(0, 3).schema)
+        table.append(make_rows(0, 3))
+        table.append(make_rows(3, 6))
+        with open(table.current_snapshot().{file}.removeprefix("file://"), "r+b") as file:
+            content = file.read()
+            file.truncate(content.rindex(content[-16:], 0, -16) + 16 + {extra_byte_count})""")
+    assert "; restore it" in bank.add_snapshot(f"local.{name}", expected_exit_code=1)
+
+
+def test_iceberg_partition_value_keeps_all_digits_of_a_double(bank, lake):
+    lake.declare_local_catalog()
+    lake.run_script("""
+        rows = make_rows(0, 1).drop_columns("amount")
+        table = create_local_table("rates", rows.schema.append(pyarrow.field("amount", pyarrow.float64())))
+        table.update_spec().add_identity("amount").commit()
+        with table.transaction() as transaction:
+            mapping = table.schema().name_mapping.model_dump_json()
+            transaction.set_properties({"schema.name-mapping.default": mapping})
+        add_file(table, rows, "DATA", 0.1)""")
+    bank.add_snapshot("local.rates")
+    assert bank.query_row("sum(amount)") == "0.10"

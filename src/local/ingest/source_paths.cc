@@ -108,7 +108,9 @@ std::vector<std::string> CheckTableFormats(std::vector<std::string> files) {
 void CheckExportFinished(fs::path directory) {
   for (directory = (fs::absolute(directory) / "").lexically_normal().parent_path();;
        directory = directory.parent_path()) {
-    if (GetFileType(directory / "_temporary") != fs::file_type::not_found) {
+    // The second is how EMRFS represents that directory in S3.
+    if (GetFileType(directory / "_temporary") != fs::file_type::not_found ||
+        GetFileType(directory / "_temporary_$folder$") != fs::file_type::not_found) {
       throw UserError(fmt::format("{} has the subdirectory _temporary, so its export has not finished",
                                   directory.string()));
     }

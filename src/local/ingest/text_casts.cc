@@ -27,8 +27,10 @@ std::string GetCanonicalPattern(const SqlType& type) {
   static const std::map<std::string, int> kFractionDigits = {
       {"TIME", 6},         {"TIME_NS", 9},      {"TIME WITH TIME ZONE", 6},     {"TIMESTAMP_S", 0},
       {"TIMESTAMP_MS", 3}, {"TIMESTAMP_NS", 9}, {"TIMESTAMP WITH TIME ZONE", 6}};
-  if (IsTemporal(type))
-    return fmt::format("{}{}", kIsoDatePattern, type.kind == TypeKind::kDate ? "" : kIsoTimePattern);
+  if (IsTemporal(type)) {
+    return fmt::format(R"({}( \(BC\))?{}|-?infinity)", kIsoDatePattern,
+                       type.kind == TypeKind::kDate ? "" : kIsoTimePattern);
+  }
   if (IsFloatingPoint(type)) return R"([+-]?(\d*(\.\d*)?([eE][+-]?\d+)?|(?i:inf|infinity|nan)))";
   if (IsNumberType(type)) return fmt::format(R"([+-]?\d*(\.\d{{0,{}}}0*)?)", type.scale);
   if (type.name == "INTERVAL") return R"(([^.]|\.\d{0,6}0*(\D|$))*)";

@@ -31,12 +31,12 @@ ConnectorOutput::ConnectorOutput(const std::filesystem::path& pipe_path) : read_
 
 ConnectorOutput::~ConnectorOutput() { close(descriptor_); }
 
-bool ConnectorOutput::ReceiveBytes(std::chrono::milliseconds timeout) {
+size_t ConnectorOutput::ReceiveBytes(std::chrono::milliseconds timeout) {
   pollfd request{.fd = descriptor_, .events = POLLIN};
   poll(&request, 1, static_cast<int>(timeout.count()));
   const ssize_t byte_count = read(descriptor_, read_buffer_.data(), read_buffer_.size());
   if (byte_count < 0 && errno != EAGAIN) FailOperation("read");
-  if (byte_count <= 0) return false;
+  if (byte_count <= 0) return 0;
   std::string_view bytes = pending_bytes_.append(read_buffer_, 0, byte_count);
   while (bytes.size() >= kFrameHeaderBytes) {
     const auto payload_size = DecodeFixed<uint64_t>(&bytes[1]);
@@ -45,7 +45,7 @@ bool ConnectorOutput::ReceiveBytes(std::chrono::milliseconds timeout) {
     bytes.remove_prefix(kFrameHeaderBytes + payload_size);
   }
   pending_bytes_.erase(0, pending_bytes_.size() - bytes.size());
-  return true;
+  return static_cast<size_t>(byte_count);
 }
 
 void ConnectorOutput::HandleFrame(char type, std::string_view payload) {
@@ -55,7 +55,7 @@ void ConnectorOutput::HandleFrame(char type, std::string_view payload) {
     file_->Append(payload);
   } else if (type == 'R') {
     result_ = payload;
-  } else {
+  } else if (type != 'P') {
     throw EnvironmentError("the source's command sent an invalid frame");
   }
 }

@@ -10,7 +10,8 @@
 namespace tercet {
 
 // A frame is a type byte, a 64-bit size and a payload: the path of the next file ('F'), bytes of that file
-// ('D'), or the result ('R'). Not thread-safe. Methods throw EnvironmentError.
+// ('D'), the result ('R'), or nothing if it only reports progress ('P'). Not thread-safe. Methods throw
+// EnvironmentError.
 class ConnectorOutput {
  public:
   explicit ConnectorOutput(const std::filesystem::path& pipe_path);
@@ -18,8 +19,8 @@ class ConnectorOutput {
   ConnectorOutput(const ConnectorOutput&) = delete;
   ConnectorOutput& operator=(const ConnectorOutput&) = delete;
 
-  // Returns false if no byte arrives within `timeout`.
-  bool ReceiveBytes(std::chrono::milliseconds timeout);
+  // Returns their number, which is zero if none arrives within `timeout`.
+  size_t ReceiveBytes(std::chrono::milliseconds timeout);
   // Set once all files are written.
   const std::optional<std::string>& GetResult() const { return result_; }
 

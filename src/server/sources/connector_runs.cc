@@ -44,19 +44,6 @@ nlohmann::json LoadDeclaration(const fs::path& sources_file, const std::string& 
   return nlohmann::json::parse(text);
 }
 
-// The connector may be creating files meanwhile, so errors only lower the count.
-uint64_t CountWrittenBytes(const fs::path& directory) {
-  uint64_t byte_count = 0;
-  std::error_code error;
-  for (fs::recursive_directory_iterator entry(directory, error);
-       !error && entry != fs::recursive_directory_iterator(); entry.increment(error)) {
-    std::error_code size_error;
-    const uint64_t file_size = entry->file_size(size_error);
-    if (!size_error) byte_count += file_size;
-  }
-  return byte_count;
-}
-
 // `mirror_path` has a file for each listed object, so the rules for local directories apply to it.
 void SelectMirroredFiles(const fs::path& mirror_path, const fs::path& data_directory,
                          ConnectorResult& result) {
@@ -75,10 +62,11 @@ void SelectMirroredFiles(const fs::path& mirror_path, const fs::path& data_direc
 }
 
 ConnectorResult WaitForResult(ChildProcess& process, ConnectorOutput& pipe, const fs::path& directory,
-                              const std::stop_token& stop_token) {
+                              const std::stop_token& stop_token, std::atomic<uint64_t>& received_byte_count) {
   while (!stop_token.stop_requested()) {
     const std::optional<int> wait_status = process.PollWaitStatus();
-    const bool has_received = pipe.ReceiveBytes(kResultPollInterval);
+    const size_t byte_count = pipe.ReceiveBytes(kResultPollInterval);
+    received_byte_count += byte_count;
     if (pipe.GetResult()) {
       const nlohmann::json output = nlohmann::json::parse(*pipe.GetResult());
       auto result = output.get<ConnectorResult>();
@@ -86,16 +74,19 @@ ConnectorResult WaitForResult(ChildProcess& process, ConnectorOutput& pipe, cons
         SelectMirroredFiles(output.at("mirror_path").get<std::string>(), directory / "data", result);
       return result;
     }
-    if (wait_status && !has_received)
+    if (wait_status && byte_count == 0)
       return {.error =
                   fmt::format("the source's command {} without a result", DescribeWaitStatus(*wait_status))};
   }
   return {.error = "the read was cancelled"};
 }
 
-// The process lives until the stop request, since that of a plan may hold a transaction open.
+// The process lives until the stop request, since that of a plan may hold a transaction open. If it is a
+// wrapper, the connector exits when the pipe is closed.
 void RunConnector(const std::stop_token& stop_token, const nlohmann::json& input, const fs::path& directory,
-                  std::promise<ConnectorResult> promise) {
+                  std::promise<ConnectorResult> promise,
+                  const std::shared_ptr<std::atomic<uint64_t>>& received_byte_count) {
+  std::optional<ConnectorOutput> pipe;
   std::optional<ChildProcess> process;
   ConnectorResult result;
   try {
@@ -103,11 +94,12 @@ void RunConnector(const std::stop_token& stop_token, const nlohmann::json& input
     // Not encrypted, since the connector has no key. It holds neither rows nor credentials.
     OpenRawFile(directory / "request.json", O_WRONLY | O_CREAT | O_TRUNC, /*is_owner_only=*/true)
         ->Append(input.dump());
-    ConnectorOutput pipe(directory / "output.pipe");
+    pipe.emplace(directory / "output.pipe");
     auto command = input.at("declaration").at("command").get<std::vector<std::string>>();
     command.push_back(directory);
     // A library's diagnostics may quote a credential.
-    result = WaitForResult(process.emplace(command, "/dev/null"), pipe, directory, stop_token);
+    result = WaitForResult(process.emplace(command, "/dev/null"), *pipe, directory, stop_token,
+                           *received_byte_count);
   } catch (const UserError& error) {
     result = {.error = error.what(), .is_user_error = true};
   } catch (const std::exception& error) {
@@ -128,15 +120,20 @@ ConnectorStatus ConnectorRuns::PollRun(const ConnectorRequest& request, const Ta
   if (!run.thread.joinable()) {
     nlohmann::json input = request;
     input["declaration"] = LoadDeclaration(sources_file_, request.source.name);
-    for (const ColumnDefinition& column : table.columns) input["columns"].push_back(column.name);
+    for (const ColumnDefinition& column : table.columns) {
+      input["columns"].push_back(column.name);
+      input["column_types"].push_back(column.type.name);
+    }
     std::promise<ConnectorResult> promise;
     run.result = promise.get_future();
-    run.thread = std::jthread(RunConnector, std::move(input), directory, std::move(promise));
+    run.thread =
+        std::jthread(RunConnector, std::move(input), directory, std::move(promise), run.received_byte_count);
   }
   const std::shared_future<ConnectorResult> result = run.result;
+  const auto received_byte_count = run.received_byte_count;
   lock.unlock();
   if (result.wait_for(kConnectorPollInterval) == std::future_status::ready) return {.result = result.get()};
-  return {.written_byte_count = CountWrittenBytes(directory)};
+  return {.written_byte_count = *received_byte_count};
 }
 
 void ConnectorRuns::StopRuns(const std::string& upload_id) {

@@ -2,9 +2,11 @@
 // A user names a source, but never a program, an address or a credential.
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <future>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <thread>
 
@@ -27,6 +29,7 @@ class ConnectorRuns {
  private:
   struct Run {
     std::shared_future<ConnectorResult> result;
+    std::shared_ptr<std::atomic<uint64_t>> received_byte_count = std::make_shared<std::atomic<uint64_t>>(0);
     std::jthread thread;  // owns the process
   };
 

@@ -1,0 +1,82 @@
+"""Lists the data files of an Iceberg snapshot with their deletes, and checks that none is missing.
+
+PyIceberg's own scan reads the current snapshot for the ID 0, and takes a truncated manifest for a whole one.
+"""
+
+import struct
+from collections.abc import Callable
+from typing import Any
+
+from pyiceberg.avro.file import AvroFile
+from pyiceberg.avro.reader import DoubleReader
+from pyiceberg.manifest import DataFileContent, ManifestEntry
+from pyiceberg.table import FileScanTask, Table
+from pyiceberg.table.delete_file_index import DeleteFileIndex
+from pyiceberg.utils.concurrent import ExecutorFactory
+
+from connector_request import UserError
+
+# In PyIceberg 0.11.1 this setter overwrites the status, so no sequence number is inherited (its issue 3256),
+# and the compiled decoder rounds a DOUBLE to a FLOAT (its issue 3808).
+ManifestEntry.snapshot_id = ManifestEntry.snapshot_id.setter(lambda entry, value: entry.__setitem__(1, value))
+DoubleReader.read = lambda reader, decoder: struct.unpack("<d", decoder.read(8))[0]
+
+
+def check_count(path: str, unit: str, count: int, expected_count: int | None) -> None:
+    if expected_count is not None and count < expected_count:
+        raise UserError(
+            f"{path} is incomplete: it has {count} {unit}, but the metadata records {expected_count}; "
+            "restore it, or read another snapshot with --source-version"
+        )
+
+
+def read_manifest(table: Table, manifest: Any) -> list[Any]:
+    path = manifest.manifest_path
+    check_count(path, "bytes", len(table.io.new_input(path)), manifest.manifest_length)
+    entries = list(manifest.fetch_manifest_entry(table.io, discard_deleted=True))
+    check_count(
+        path, "files", len(entries), (manifest.added_files_count or 0) + (manifest.existing_files_count or 0)
+    )
+    if any(entry.sequence_number is None for entry in entries):
+        raise UserError(f"{path} has an entry without a sequence number; rewrite the table's manifests")
+    return entries
+
+
+def check_manifest_list_end(table: Table, path: str) -> None:
+    """An Avro file ends with the marker that also follows its header."""
+    with table.io.new_input(path).open() as file:
+        content = file.read()
+    with AvroFile(table.io.new_input(path)) as reader:
+        if not content.endswith(reader.header.sync):
+            raise UserError(
+                f"{path} is truncated; restore it, or read another snapshot with --source-version"
+            )
+
+
+def list_tasks(table: Table, snapshot_id: int | None, report_progress: Callable[[], None]) -> list[Any]:
+    if snapshot_id is None:
+        return []
+    snapshot = table.snapshot_by_id(snapshot_id)
+    check_manifest_list_end(table, snapshot.manifest_list)
+    data_entries, delete_index, delete_file_count = [], DeleteFileIndex(), 0
+    manifests = snapshot.manifests(table.io)
+    for entries in ExecutorFactory.get_or_create().map(lambda item: read_manifest(table, item), manifests):
+        report_progress()
+        for entry in entries:
+            if entry.data_file.content == DataFileContent.DATA:
+                data_entries.append(entry)
+            elif entry.data_file.content == DataFileContent.POSITION_DELETES:
+                delete_index.add_delete_file(entry, entry.data_file.partition)
+                delete_file_count += 1
+            else:
+                raise UserError("the table has equality deletes, which are not supported; compact it")
+    for kind, count in [("data", len(data_entries)), ("delete", delete_file_count)]:
+        total = snapshot.summary[f"total-{kind}-files"] if snapshot.summary is not None else None
+        check_count(snapshot.manifest_list, f"{kind} files", count, int(total) if total else None)
+    return [
+        FileScanTask(
+            entry.data_file,
+            delete_index.for_data_file(entry.sequence_number, entry.data_file, entry.data_file.partition),
+        )
+        for entry in data_entries
+    ]
