@@ -117,6 +117,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Alerts](alerts.md)
 - [Scheduling passes that follow the changes](incremental_passes.md)
 - [A voter that restarts](voter_recovery.md)
+- [Electing a disk instead of a role](disk_versions.md)
 - [Feedback reports](feedback_reports.md)
 - [The cost of a crash](recovery_cost.md)
 

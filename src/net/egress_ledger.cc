@@ -13,14 +13,13 @@
 
 #include "common/crypto.h"
 #include "common/error.h"
+#include "net/ledger_checksum.h"
 
 namespace tercet {
 namespace {
 
 constexpr int kFormatVersion = 1;
 constexpr std::string_view kLineStart = R"({"version":)";
-constexpr std::string_view kChecksumStart = R"(,"checksum":")";
-constexpr size_t kChecksumLength = 16;
 constexpr std::chrono::seconds kFlushInterval(1);
 constexpr std::array<std::string_view, 5> kClassNames = {"internal", "control", "shares", "annotated_column",
                                                          "output_shares"};
@@ -34,15 +33,11 @@ void AddTotals(EgressTotals& totals, const EgressTotals& addend) {
   for (const auto& [key, counts] : addend) AddCounts(totals[key], counts);
 }
 
-std::string ComputeChecksum(std::string_view text) {
-  return ComputeSha256Hex(text).substr(0, kChecksumLength);
-}
-
 // Adds a last member with the checksum of the text before it.
 std::string FormatLine(const nlohmann::ordered_json& line) {
   std::string text = line.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   text.pop_back();
-  return fmt::format(R"({}{}{}"}})", text, kChecksumStart, ComputeChecksum(text));
+  return AppendLedgerChecksum(text);
 }
 
 // One line per flush, so a crash tears at most one line, which is then not valid JSON.
@@ -84,11 +79,11 @@ void SetBatchSeed(LedgerContent& content, const std::string& batch_id, uint64_t 
 
 // Whether `text`, which is not valid JSON, can be the start of a line.
 bool IsTornLine(std::string_view text) {
-  const size_t checksum_offset = text.find(kChecksumStart);
+  const size_t checksum_offset = text.find(kLedgerChecksumStart);
   return (text.starts_with(kLineStart) || kLineStart.starts_with(text)) && !text.ends_with("]}") &&
          !text.ends_with("\"}") &&
          (checksum_offset == std::string_view::npos ||
-          text.size() < checksum_offset + kChecksumStart.size() + kChecksumLength + 2);
+          text.size() < checksum_offset + kLedgerChecksumStart.size() + kLedgerChecksumLength + 2);
 }
 
 // Earlier releases wrote lines without a checksum. Only the first line determines the version.
@@ -96,7 +91,7 @@ void AddLine(LedgerContent& content, std::string_view text, bool is_first) {
   text = text.substr(0, text.find_last_not_of('\0') + 1);  // a power loss can leave zeros
   const auto line = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
   if (line.is_discarded() && IsTornLine(text)) return;
-  const std::string checksum = ComputeChecksum(text.substr(0, text.rfind(kChecksumStart)));
+  const std::string checksum = ComputeLedgerChecksum(text);
   if (!line.is_object() || (line.contains("checksum") && line.at("checksum") != checksum)) {
     ++content.corrupt_line_count;
     return;

@@ -17,7 +17,8 @@ AS_OF = "--as-of=2020-03-01"
 ORGANIZATIONS = ["office", *OWNERS]
 # The files that docs/encryption.md lists as unencrypted.
 PLAINTEXT_PATH = re.compile(
-    r"/state/\w+/(log/.*|(egress\.ledger|stall_histories\.json|web\.crt|web\.key)(\.\w+\.tmp)?)$"
+    r"/state/\w+/(log(\.replaced-[\w-]+)?/.*|egress\.ledger\.replaced-[\w-]+|"
+    r"(egress\.ledger|stall_histories\.json|state_version|web\.crt|web\.key)(\.\w+\.tmp)?)$"
 )
 FEEDBACK = """
 SELECT shop AS feedback_recipient, customer, total

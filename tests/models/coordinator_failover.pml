@@ -3,18 +3,19 @@
  * Voters 0 and 1 are the coordinators, and voter 2 is the witness. Each term is a process that is elected, may
  * copy its state to the other coordinator, and writes one update, such as a log entry or an output's shares.
  * There is no clock: a lease may expire at any time, and its holder may never notice. Crashes, pauses and lost
- * messages are as in log_replacement.pml. No disk is lost; the query log tolerates that instead.
+ * messages are as in log_replacement.pml. No disk is lost: see coordinator_disks.pml.
  */
 #define LAST_TERM 3
 #define BIT(index) (1 << (index))
 #define IS_MAJORITY(nodes) (nodes == 3 || nodes >= 5)
 
-/* An ElectionRecord. Sequence number 1 declares the mirror current, and 2 withdraws that. */
+/* An ElectionRecord. Sequence numbers 0 and 2 declare the mirror current, and 1 and 3 withdraw that. A term starts
+ * with 0 if the previous record declared it current, and else with 1. */
 #define RECORD(sequence_number) (8 * term + 2 * sequence_number + node)
 #ifdef NO_ELIGIBILITY_CHECK
 #define IS_ELIGIBLE(record) true
 #else
-#define IS_ELIGIBLE(record) (record % 2 == node || record / 2 % 4 == 1)
+#define IS_ELIGIBLE(record) (record % 2 == node || (record != 0 && record / 2 % 2 == 0))
 #endif
 #ifdef NO_TERM_CHECK
 #define CAN_ACCEPT(voter) true
@@ -67,10 +68,11 @@ proctype run_term(byte term; byte node) {
   :: PROMISE(0) :: PROMISE(1) :: PROMISE(2)
   :: atomic {
       IS_MAJORITY(votes) && IS_ELIGIBLE(latest) && term > running_terms[node] ->
+      is_mirror_current = latest != 0 && latest / 2 % 2 == 0;
       votes = 0; latest = 0; running_terms[node] = term; sessions[node] = 0; break
     }
   od;
-  write_record(0);
+  if :: is_mirror_current -> write_record(0) :: else -> write_record(1) fi;
   atomic {
     if
     :: term > serving_term -> serving_term = term; serving_node = node; check_updates()
@@ -79,12 +81,13 @@ proctype run_term(byte term; byte node) {
   }
   if
   :: skip
-  :: atomic { /* The other coordinator stops its services before it opens a session. */
+  :: write_record(1);
+    atomic { /* The other coordinator stops its services before it opens a session. */
       IS_RUNNING && term >= promised_terms[1 - node] -> running_terms[1 - node] = 0; sessions[1 - node] = term
     }
     atomic { HAS_SESSION -> updates[1 - node] = 0 } /* a copy in progress is worthless */
     atomic { IS_RUNNING && HAS_SESSION -> updates[1 - node] = updates[node] }
-    write_record(1);
+    write_record(2);
     is_mirror_current = true
   fi;
   atomic { IS_RUNNING -> updates[node] = updates[node] | BIT(term) }
@@ -94,7 +97,7 @@ proctype run_term(byte term; byte node) {
 #ifdef ASYNCHRONOUS_REPLICATION
   :: is_mirror_current
 #else
-  :: is_mirror_current -> write_record(2)
+  :: is_mirror_current -> write_record(3)
 #endif
   fi;
   atomic {

@@ -15,6 +15,7 @@ MODELS = {
     "deposits": ("log_replacement.pml", ["WITH_REVOCATION", "WITHOUT_STANDBY"]),
     "coordinator": ("coordinator_failover.pml", []),
     "voters": ("voter_recovery.pml", []),
+    "disks": ("coordinator_disks.pml", []),
     "shares": ("output_shares.pml", []),
 }
 SEEDED_ERRORS = [
@@ -35,6 +36,10 @@ SEEDED_ERRORS = [
     ("voters", "EXCLUSION_AT_PEER_SUFFICES", "is_update_kept"),
     ("voters", "EXCLUDED_VOTER_COUNTS", "is_update_kept"),
     ("voters", "EXCLUSION_ENDS_AT_ONCE", "is_update_kept"),
+    ("disks", "NO_VERSION_CHECK", "is_update_kept"),
+    ("disks", "VOLATILE_OUTDATED_FLAG", "is_update_kept"),
+    ("disks", "UNVERSIONED_WRITE_WITHOUT_MIRROR", "is_update_kept"),
+    ("disks", "COPY_TO_EXCLUDED_VOTER", "is_update_kept"),
     ("shares", "NO_ROLE_BINDING", "is_sharing_private"),
     ("shares", "OUTCOME_PER_CONFIGURATION", "is_outcome_unique"),
     ("shares", "REPAIR_FOR_FORMER_MEMBERS", "is_receiver_member"),

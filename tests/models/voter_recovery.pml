@@ -2,7 +2,7 @@
  * restored to any earlier state: src/server/failover/voter.cc and election.cc.
  *
  * A request may be lost, or delayed until its sender's next one. The mirror is one bit for each coordinator. A lost
- * disk leaves that bit alone, since the query log repairs a coordinator's own loss.
+ * disk leaves that bit alone: coordinator_disks.pml covers a coordinator's own loss.
  */
 #ifndef LAST_TERM
 #define LAST_TERM 2
@@ -120,7 +120,7 @@ init {
         if
         :: COUNTS(peer, own_records[node]) && IS_ELIGIBLE(latest) ->
           own_records[node] = 0;
-          start_write(OWN | EXCLUDED(latest))
+          start_write(OWN | IS_CURRENT(latest) << 6 | EXCLUDED(latest))
         :: skip
         fi
       :: (phases[node] == writing || phases[node] == serving) && TERM(OWN) >= promised_terms[peer] ->

@@ -47,10 +47,12 @@ void RaiseValue(std::atomic<Value>& value, Value minimum) {
 
 }  // namespace
 
-Election::Election(Transport& transport, Voter& own_voter, std::vector<std::string> voter_addresses,
-                   size_t own_index, std::chrono::milliseconds lease_duration)
+Election::Election(Transport& transport, Voter& own_voter, DiskStateStore& own_disk,
+                   std::vector<std::string> voter_addresses, size_t own_index,
+                   std::chrono::milliseconds lease_duration)
     : transport_(transport),
       own_voter_(own_voter),
+      own_disk_(own_disk),
       voter_addresses_(std::move(voter_addresses)),
       own_index_(own_index),
       lease_duration_(lease_duration) {}
@@ -67,11 +69,14 @@ std::optional<ElectionRecord> Election::CollectVotes(const MessageType& type, co
   tally->AddVote(own_vote);
   for (size_t index = 0; index < voter_addresses_.size(); ++index) {
     if (index == own_index_) continue;
+    const bool reads_disk = index == GetPeerIndex() && type.name == kPollVoter.type.name;
     transport_.CallAsync(GetVoterEndpoint(index), type, EncodeBody(request),
-                         [tally, index, excluded_voter, observations = observations_](
+                         [tally, index, excluded_voter, reads_disk, observations = observations_](
                              const std::exception_ptr& error, const Message& response) {
                            const Vote vote = DecodeVote(error, response);
                            RaiseValue(observations->highest_term, vote.state.promised_term);
+                           if (reads_disk && vote.has_caught_up)
+                             observations->peer_disk = std::make_shared<const DiskState>(vote.disk);
                            std::atomic<int>& missed_count = observations->missed_vote_counts[index];
                            missed_count =
                                vote.has_caught_up ? 0 : std::min(missed_count + 1, kMissedVotesForExclusion);
@@ -86,17 +91,22 @@ std::optional<ElectionRecord> Election::CollectVotes(const MessageType& type, co
   return tally->granted_count >= kMajority ? std::optional(tally->latest) : std::nullopt;
 }
 
-// If both coordinators are eligible, the one whose disk is less likely to have been replaced goes first.
-int Election::GetRequiredPollCount(const ElectionRecord& latest) const {
+// Orders two eligible coordinators, neither of which is outdated. The ledger only grows, so its size decides
+// between disks without versions. `peer_disk` is null unless the other coordinator has just answered.
+int Election::GetRequiredPollCount(const ElectionRecord& latest, const DiskState* peer_disk,
+                                   bool has_resigned) const {
   if (!latest.is_mirror_current) return 1;
-  if (own_voter_.GetAcceptedTerm() < latest.term) return 10;
-  return latest.holder == own_index_ ? 6 : 2;
+  const bool is_holder = latest.holder == own_index_;
+  if (is_holder && has_resigned) return 14;
+  if (peer_disk != nullptr && peer_disk->ledger_bytes > own_disk_.GetState().ledger_bytes) return 10;
+  return is_holder ? 6 : 2;
 }
 
 void Election::CatchUpOwnVoter(const std::stop_token& stop_token) {
   std::array<bool, kVoterCount> is_reported{};
   do {
     std::array<std::optional<VoterState>, kVoterCount> peer_states;
+    std::optional<DiskState> peer_disk;
     std::atomic<int> idle_peer_count = 0;
     RunInParallel(kVoterCount, [&](size_t index) {
       if (index == own_index_) return;
@@ -104,6 +114,7 @@ void Election::CatchUpOwnVoter(const std::stop_token& stop_token) {
         const Vote vote = CallMethod(transport_, GetVoterEndpoint(index), kPollVoter, nullptr,
                                      {GetCallTimeout(), stop_token});
         peer_states[index] = vote.state;
+        if (own_index_ != kWitnessIndex && index == GetPeerIndex()) peer_disk = vote.disk;
         if (!vote.has_granted_lease) ++idle_peer_count;
       } catch (const std::runtime_error& error) {
         if (!std::exchange(is_reported[index], true))
@@ -112,6 +123,8 @@ void Election::CatchUpOwnVoter(const std::stop_token& stop_token) {
     });
     if (idle_peer_count == 2) own_voter_.EndInheritedLease();
     try {
+      // First, since after CatchUp a restart may do without the other coordinator.
+      if (peer_disk) own_disk_.CompareWithPeer(*peer_disk);
       if (own_voter_.CatchUp(peer_states)) return spdlog::info("event=voter_caught_up");
     } catch (const EnvironmentError& error) {
       if (!std::exchange(is_reported[own_index_], true))
@@ -120,7 +133,8 @@ void Election::CatchUpOwnVoter(const std::stop_token& stop_token) {
   } while (SleepFor(GetPollInterval(), stop_token));
 }
 
-std::optional<ElectionRecord> Election::AcquireTerm(const std::stop_token& stop_token) {
+std::optional<ElectionRecord> Election::AcquireTerm(const std::stop_token& stop_token, bool has_resigned) {
+  observations_->peer_disk = nullptr;
   const auto collect_votes = [&](const MessageType& type, const nlohmann::json& request,
                                  std::chrono::milliseconds timeout, const Vote& own_vote) {
     return CollectVotes(type, request, timeout, own_vote, own_vote.state.record.exclusion.voter);
@@ -129,21 +143,36 @@ std::optional<ElectionRecord> Election::AcquireTerm(const std::stop_token& stop_
   for (int poll_count = 0; SleepFor(GetPollInterval(), stop_token);) {
     std::optional<ElectionRecord> latest =
         collect_votes(kPollVoter.type, nullptr, GetPollInterval(), own_voter_.PollState());
-    poll_count = latest && latest->IsEligible(own_index_) ? poll_count + 1 : 0;
-    if (!latest || poll_count < GetRequiredPollCount(*latest)) continue;
-    poll_count = 0;
     try {
-      const uint64_t term = GetHighestTerm() + 1;
+      const std::shared_ptr<const DiskState> peer_disk = observations_->peer_disk.exchange(nullptr);
+      if (peer_disk) own_disk_.CompareWithPeer(*peer_disk);
+      const bool is_candidate = latest && latest->IsEligible(own_index_) &&
+                                !(own_disk_.IsOutdated() && latest->IsEligible(GetPeerIndex()));
+      poll_count = is_candidate ? poll_count + 1 : 0;
+      if (!latest || poll_count < GetRequiredPollCount(*latest, peer_disk.get(), has_resigned)) continue;
+      poll_count = 0;
+      const uint64_t term = std::max(GetHighestTerm(), own_disk_.GetState().version.term) + 1;
       const Vote own_vote = own_voter_.PromiseTerm(term);
       if (!own_vote.is_granted) continue;
       latest = collect_votes(kPromiseTerm.type, term, GetCallTimeout(), own_vote);
-      if (latest && latest->IsEligible(own_index_))
-        return ElectionRecord{.term = term, .holder = own_index_, .exclusion = {latest->exclusion.voter}};
+      if (!latest || !latest->IsEligible(own_index_)) continue;
+      // Until the first write, the other coordinator stays eligible in case this one fails to start.
+      return ElectionRecord{.term = term,
+                            .holder = own_index_,
+                            .is_mirror_current = latest->is_mirror_current,
+                            .exclusion = {latest->exclusion.voter}};
     } catch (const EnvironmentError& error) {
       spdlog::warn("event=election_failed cause={:?}", error.what());
     }
   }
   return std::nullopt;
+}
+
+DiskState Election::PollPeerDisk() {
+  const Vote vote = CallMethod(transport_, GetVoterEndpoint(GetPeerIndex()), kPollVoter, nullptr,
+                               {.timeout = GetCallTimeout()});
+  own_disk_.CompareWithPeer(vote.disk);
+  return vote.disk;
 }
 
 bool Election::WriteRecord(const ElectionRecord& record) {
@@ -221,6 +250,18 @@ bool Leadership::RenewLease() {
   }
   if (is_accepted) RaiseValue(lease_end_, start_time + election_.GetLeaseDuration() * 3 / 4);
   return is_accepted;
+}
+
+ElectionRecord Leadership::GetRecord() {
+  const std::scoped_lock lock(mutex_);
+  return record_;
+}
+
+bool Leadership::TryResign() {
+  if (!GetRecord().IsEligible(election_.GetPeerIndex()) || !RenewLease()) return false;
+  if (end_source_.request_stop())
+    spdlog::warn("event=term_ended term={} cause=\"this coordinator cannot serve\"", term_);
+  return true;
 }
 
 void Leadership::SetMirrorCurrent(bool is_current) {

@@ -13,17 +13,22 @@
 
 namespace tercet {
 
-// Thread-safe. `transport` and `own_voter` must outlive it.
+// Thread-safe. `transport`, `own_voter` and `own_disk` must outlive it.
 class Election {
  public:
-  Election(Transport& transport, Voter& own_voter, std::vector<std::string> voter_addresses, size_t own_index,
+  Election(Transport& transport, Voter& own_voter, DiskStateStore& own_disk,
+           std::vector<std::string> voter_addresses, size_t own_index,
            std::chrono::milliseconds lease_duration);
 
   // Polls the other voters until Voter::CatchUp succeeds, or until a stop request. The witness calls it too.
   void CatchUpOwnVoter(const std::stop_token& stop_token);
   // Blocks until a majority has promised a term for which this coordinator is eligible, and returns the first
-  // record of that term. std::nullopt after a stop request.
-  std::optional<ElectionRecord> AcquireTerm(const std::stop_token& stop_token);
+  // record of that term. std::nullopt after a stop request. A coordinator with an outdated disk obtains a
+  // term only if the other one cannot, and must resign it. With `has_resigned`, the other one goes first.
+  std::optional<ElectionRecord> AcquireTerm(const std::stop_token& stop_token, bool has_resigned);
+  // The other coordinator's disk, after DiskStateStore::CompareWithPeer. Throws EnvironmentError or UserError
+  // if that coordinator does not answer.
+  DiskState PollPeerDisk();
   // Whether a majority without its excluded voter has accepted `record`. The own voter accepts it first, so a
   // voter that forgets its vote reads it there.
   bool WriteRecord(const ElectionRecord& record);
@@ -35,6 +40,9 @@ class Election {
   // The highest that any voter has reported.
   uint64_t GetHighestTerm() const { return observations_->highest_term; }
   size_t GetOwnIndex() const { return own_index_; }
+  // Of the other coordinator.
+  size_t GetPeerIndex() const { return 1 - own_index_; }
+  DiskStateStore& GetOwnDisk() const { return own_disk_; }
   Endpoint GetVoterEndpoint(size_t index) const;
   Transport& GetTransport() const { return transport_; }
   std::chrono::milliseconds GetLeaseDuration() const { return lease_duration_; }
@@ -46,6 +54,7 @@ class Election {
   struct Observations {
     std::atomic<uint64_t> highest_term = 0;
     std::array<std::atomic<int>, kVoterCount> missed_vote_counts{};
+    std::atomic<std::shared_ptr<const DiskState>> peer_disk;  // from a poll that AcquireTerm has yet to read
   };
 
   // The latest record among the votes, once two are granted; std::nullopt if fewer are. The grant of
@@ -53,10 +62,11 @@ class Election {
   std::optional<ElectionRecord> CollectVotes(const MessageType& type, const nlohmann::json& request,
                                              std::chrono::milliseconds timeout, const Vote& own_vote,
                                              size_t excluded_voter);
-  int GetRequiredPollCount(const ElectionRecord& latest) const;
+  int GetRequiredPollCount(const ElectionRecord& latest, const DiskState* peer_disk, bool has_resigned) const;
 
   Transport& transport_;
   Voter& own_voter_;
+  DiskStateStore& own_disk_;
   const std::vector<std::string> voter_addresses_;
   const size_t own_index_;
   const std::chrono::milliseconds lease_duration_;
@@ -77,6 +87,10 @@ class Leadership {
   // Returns once a majority has stored the value. Throws EnvironmentError only if the term has ended.
   // Concurrent calls are not allowed.
   void SetMirrorCurrent(bool is_current);
+  // The latest, which a majority may have yet to store.
+  ElectionRecord GetRecord();
+  // Ends the term and returns true if a majority has stored that the other coordinator is eligible.
+  bool TryResign();
 
  private:
   bool RenewLease();

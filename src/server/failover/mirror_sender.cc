@@ -7,6 +7,7 @@
 
 #include "common/encryption/state_encryption.h"
 #include "common/threads.h"
+#include "server/failover/file_repair.h"
 #include "server/failover/mirrored_files.h"
 
 namespace tercet {
@@ -21,7 +22,7 @@ MirrorSender::MirrorSender(Election& election, Leadership& leadership, std::file
     : election_(election),
       leadership_(leadership),
       transport_(election.GetTransport()),
-      endpoint_(election.GetVoterEndpoint(1 - election.GetOwnIndex())),
+      endpoint_(election.GetVoterEndpoint(election.GetPeerIndex())),
       state_directory_(std::move(state_directory)) {}
 
 CallOptions MirrorSender::GetCallOptions(uint64_t byte_count) const {
@@ -30,9 +31,16 @@ CallOptions MirrorSender::GetCallOptions(uint64_t byte_count) const {
       .stop_token = leadership_.GetEndToken()};
 }
 
+// During an exclusion this node restarts without reading the other's version, perhaps from a backup.
+void MirrorSender::CheckPeerIsIncluded() {
+  if (leadership_.GetRecord().exclusion.voter == election_.GetPeerIndex())
+    throw EnvironmentError(fmt::format("voters.{} is catching up", kVoterNames.at(election_.GetPeerIndex())));
+}
+
 bool MirrorSender::SendInSession(const std::function<void(Session&)>& send) {
   if (session_) {
     try {
+      CheckPeerIsIncluded();
       send(*session_);
       return true;
     } catch (const std::exception& error) {
@@ -52,35 +60,98 @@ bool MirrorSender::CheckSession() {
   });
 }
 
-void MirrorSender::SendFile(Session& session, const std::string& path, bool is_append) {
-  const auto send_update = [&](const FileUpdate& update, std::string bytes) {
-    const CallOptions options = GetCallOptions(bytes.size());
-    Message message{.payload = Payload(std::move(bytes))};
-    message.header = update;
-    transport_.Call(endpoint_, kMirrorFile, std::move(message), options);
+StateVersion MirrorSender::AllocateVersion() { return {leadership_.GetTerm(), ++write_count_}; }
+
+void MirrorSender::SendWrite(const std::function<void(Session&, const StateVersion&)>& send) {
+  const StateVersion version = AllocateVersion();
+  const bool is_sent =
+      SendInSession([&](Session& session) { send(session, session.is_complete ? version : StateVersion{}); });
+  try {
+    election_.GetOwnDisk().StoreVersion(version);
+  } catch (const EnvironmentError& error) {
+    // Unless the mirror has this write, its disk could now pass for the newer one.
+    if (!is_sent || !session_.value().is_complete) throw;
+    spdlog::debug("event=state_version_not_stored cause={:?}", error.what());
+  }
+}
+
+void MirrorSender::SendDifferingFile(Session& session, const std::string& path,
+                                     const MirrorInventory& inventory) {
+  const CopyReader read_copy = [&](uint64_t offset, uint64_t byte_count) {
+    std::string bytes;
+    while (bytes.size() < byte_count) {
+      const uint64_t chunk_bytes = std::min(kMaxChunkBytes, byte_count - bytes.size());
+      Message request;
+      request.header = FileRange{session.id, path, offset + bytes.size(), chunk_bytes};
+      bytes += transport_.Call(endpoint_, kReadMirrorFile, std::move(request), GetCallOptions(chunk_bytes))
+                   .payload.GetBytes();
+    }
+    return bytes;
   };
+  const std::filesystem::path own_path = state_directory_ / path;
+  const FileDigest& copy = inventory.files.at(path);
+  if (!GetSystemFileSystem().Exists(own_path)) return SendFile(session, path, /*is_append=*/false);
+  if (path == kLedgerFileName) {
+    const bool is_repaired = copy.byte_count > 0 && RepairLedger(own_path, copy.byte_count, read_copy) > 0;
+    if (is_repaired) spdlog::warn("event=file_repaired_from_mirror path={}", own_path.string());
+    return SendFile(session, path, is_repaired && ComputeFileDigest(own_path, copy.byte_count) == copy);
+  }
+  if (inventory.intact_values.contains(path) && !IsIntactValue(own_path)) {
+    session.pending_paths.erase(path);
+    const std::string content = read_copy(0, copy.byte_count);
+    try {
+      WriteFileAtomically(own_path, content, GetSystemFileSystem(), WriteMode::kTruncateOwnerOnly);
+      spdlog::warn("event=file_repaired_from_mirror path={}", own_path.string());
+    } catch (const EnvironmentError& error) {
+      spdlog::warn("event=file_not_repaired cause={:?}", error.what());
+    }
+  } else if (ComputeFileDigest(own_path).hash.empty()) {
+    // Neither disk has an intact version. An empty file counts as corrupt, as this one does.
+    session.pending_paths.erase(path);
+    session.file_sizes.erase(path);
+    SendUpdate({.session_id = session.id, .path = path}, "");
+  } else {
+    SendFile(session, path, /*is_append=*/false);
+  }
+}
+
+void MirrorSender::SendUpdate(const FileUpdate& update, std::string bytes) {
+  const CallOptions options = GetCallOptions(bytes.size());
+  Message message{.payload = Payload(std::move(bytes))};
+  message.header = update;
+  transport_.Call(endpoint_, kMirrorFile, std::move(message), options);
+}
+
+void MirrorSender::SendFile(Session& session, const std::string& path, bool is_append,
+                            const StateVersion& version) {
   session.pending_paths.erase(path);
   if (!GetSystemFileSystem().Exists(state_directory_ / path)) {
     session.file_sizes.erase(path);
-    send_update({.session_id = session.id, .path = path, .is_removal = true}, "");
+    SendUpdate({.session_id = session.id, .path = path, .is_removal = true, .version = version}, "");
     return;
   }
   const auto file = GetSystemFileSystem().OpenForReading(state_directory_ / path);
   const uint64_t file_size = file->GetSize();
   uint64_t& offset = session.file_sizes[path];
   if (!is_append || offset > file_size) offset = 0;
-  if (offset > 0 && offset == file_size) return;
+  const uint64_t replacement_bytes = offset == 0 ? file_size : 0;
   do {
     const uint64_t byte_count = std::min(kMaxChunkBytes, file_size - offset);
-    send_update({session.id, path, offset}, file->ReadRange(offset, byte_count));
+    SendUpdate({.session_id = session.id,
+                .path = path,
+                .offset = offset,
+                .replacement_bytes = replacement_bytes,
+                .version = offset + byte_count == file_size ? version : StateVersion{}},
+               file->ReadRange(offset, byte_count));
     offset += byte_count;
   } while (offset < file_size);
 }
 
 // The initial copy proceeds in chunks. Every later update is one transaction, as it was here.
-void MirrorSender::SendLog(Session& session, const LogStore& store) {
+void MirrorSender::SendLog(Session& session, const LogStore& store, const StateVersion& version) {
   const uint64_t last_index = store.GetLastPosition().index;
-  LogUpdate update{.session_id = session.id, .kept = store.FindPosition(session.log_index).value()};
+  LogUpdate update{
+      .session_id = session.id, .kept = store.FindPosition(session.log_index).value(), .version = version};
   uint64_t byte_count = 0;
   while (session.log_index < last_index && (session.is_log_copied || update.entries.empty())) {
     std::vector<LogEntry> entries = store.ReadEntries(session.log_index + 1, last_index);
@@ -102,32 +173,37 @@ void MirrorSender::CopyFileChange(const std::filesystem::path& path, bool is_app
   if (!IsMirroredPath(relative_path)) return change();
   const std::scoped_lock lock(mutex_);
   change();
-  SendInSession([&](Session& session) {
+  SendWrite([&](Session& session, const StateVersion& version) {
     if (!is_append || !session.pending_paths.contains(relative_path))
-      SendFile(session, relative_path, is_append);
+      SendFile(session, relative_path, is_append, version);
   });
 }
 
 void MirrorSender::CopyLogUpdate(const LogStore& store, uint64_t kept_index) {
   const std::scoped_lock lock(mutex_);
-  SendInSession([&](Session& session) {
+  SendWrite([&](Session& session, const StateVersion& version) {
     session.log_index = std::min(session.log_index, kept_index);
-    if (session.is_log_copied) SendLog(session, store);
+    if (session.is_log_copied) SendLog(session, store, version);
   });
 }
 
 // Writes continue meanwhile: each step holds mutex_ for one file, or one chunk of the log.
 void MirrorSender::CopyState(const LogReader& read_log, const std::stop_token& stop_token) {
+  CheckPeerIsIncluded();
   // The receiver reads all of its files, so only the connection's heartbeats limit the call.
   MirrorInventory inventory =
       CallMethod(transport_, endpoint_, kOpenMirror, leadership_.GetTerm(), {.stop_token = stop_token});
+  if (GetStateEncryption() && !inventory.is_encrypted) {
+    throw EnvironmentError(
+        fmt::format("{} does not encrypt its state: copy encryption/data_key.toml there, and restart",
+                    kVoterNames.at(election_.GetPeerIndex())));
+  }
   std::set<std::string> paths;
   {
     const std::scoped_lock lock(mutex_);
     paths = ListMirroredPaths(state_directory_);
     for (const auto& [path, digest] : inventory.files) paths.insert(path);
-    session_ =
-        Session{.id = inventory.session_id, .pending_paths = paths, .is_encrypted = inventory.is_encrypted};
+    session_ = Session{.id = inventory.session_id, .pending_paths = paths};
   }
   bool is_open = true;
   const auto run_step = [&](const std::function<void(Session&)>& step) {
@@ -137,11 +213,19 @@ void MirrorSender::CopyState(const LogReader& read_log, const std::stop_token& s
   };
   for (const std::string& path : paths) {
     const FileDigest& digest = inventory.files[path];
-    const bool is_prefix = ComputeFileDigest(state_directory_ / path, digest.byte_count) == digest;
+    // Without the lock, since it reads the file.
+    const FileDigest own_digest =
+        ComputeFileDigest(state_directory_ / path, path == kLedgerFileName ? digest.byte_count : UINT64_MAX);
     run_step([&](Session& session) {
       if (!session.pending_paths.contains(path)) return;
       session.file_sizes[path] = digest.byte_count;
-      SendFile(session, path, is_prefix);
+      if (digest.hash.empty() || own_digest != digest) {
+        SendDifferingFile(session, path, inventory);
+      } else if (path == kLedgerFileName) {
+        SendFile(session, path, /*is_append=*/true);
+      } else {
+        session.pending_paths.erase(path);
+      }
     });
     if (!is_open) return;
   }
@@ -155,37 +239,62 @@ void MirrorSender::CopyState(const LogReader& read_log, const std::stop_token& s
       });
     });
   }
+  if (!is_open) return;
+  // An empty update of the log carries the version.
+  read_log([&](const LogStore& store) {
+    run_step([&](Session& session) {
+      const StateVersion version = AllocateVersion();
+      SendLog(session, store, version);
+      session.is_complete = true;
+      election_.GetOwnDisk().StoreVersion(version);
+    });
+  });
   run_step([&](Session& session) {
     leadership_.SetMirrorCurrent(true);
-    session.is_current = true;
     spdlog::info("event=mirror_current term={} log_index={}", leadership_.GetTerm(), session.log_index);
+    session.is_current = true;
   });
+}
+
+void MirrorSender::TryCopyState(const LogReader& read_log, const std::stop_token& stop_token) {
+  try {
+    if (const std::scoped_lock lock(mutex_); CheckSession()) return;
+    CopyState(read_log, stop_token);
+  } catch (const std::exception& error) {
+    const std::scoped_lock lock(mutex_);
+    session_.reset();
+    failure_ = error.what();
+  }
+}
+
+void MirrorSender::HandOverTerm(const DiskState& peer_disk, const std::stop_token& stop_token) {
+  const DiskState own_disk = election_.GetOwnDisk().GetState();
+  if (peer_disk.IsNewerThan(own_disk) || peer_disk.HasSameWrites(own_disk)) {
+    leadership_.SetMirrorCurrent(true);
+  } else if (own_disk.IsNewerThan(peer_disk) || !leadership_.GetRecord().is_mirror_current) {
+    const LogStore store(state_directory_ / "log");
+    TryCopyState([&](const auto& read) { read(store); }, stop_token);
+  }
+  if (leadership_.TryResign()) return;
+  CheckPeerIsIncluded();
+  const std::scoped_lock lock(mutex_);
+  throw EnvironmentError(failure_.empty() ? "no majority renews the lease" : failure_);
 }
 
 void MirrorSender::MaintainMirror(const LogReader& read_log, const std::stop_token& stop_token) {
   do {
-    try {
-      if (const std::scoped_lock lock(mutex_); CheckSession()) continue;
-      CopyState(read_log, stop_token);
-    } catch (const std::exception& error) {
-      const std::scoped_lock lock(mutex_);
-      session_.reset();
-      failure_ = error.what();
-    }
+    TryCopyState(read_log, stop_token);
   } while (SleepFor(election_.GetPollInterval(), stop_token));
 }
 
 std::string MirrorSender::CheckTakeover() {
   election_.CheckVoters();
-  const char* passive_name = kVoterNames.at(1 - election_.GetOwnIndex());
+  const char* passive_name = kVoterNames.at(election_.GetPeerIndex());
   const std::scoped_lock lock(mutex_);
   if (!CheckSession() || !session_.value().is_current) {
     throw EnvironmentError(fmt::format("{} lacks the current state: {}", passive_name,
                                        session_ || failure_.empty() ? "the copy is in progress" : failure_));
   }
-  if (GetStateEncryption() && !session_.value().is_encrypted)
-    throw EnvironmentError(fmt::format(
-        "{} does not encrypt its state: copy encryption/data_key.toml there, and restart", passive_name));
   return fmt::format("{} is active in term {}, and {} can take over", kVoterNames.at(election_.GetOwnIndex()),
                      leadership_.GetTerm(), passive_name);
 }

@@ -3,6 +3,9 @@
 // A write returns once the passive coordinator has synced it, or a majority of the voters has stored that the
 // mirror is not current, which bars it from elections. A superseded coordinator achieves neither, whatever
 // its clock says, so it acknowledges nothing that its successor lacks.
+//
+// Each write has a StateVersion, which the passive coordinator stores first. So a passive one with a lower
+// version than the active one's lacks a write that may have been acknowledged.
 #pragma once
 
 #include <filesystem>
@@ -16,7 +19,8 @@
 
 namespace tercet {
 
-// Thread-safe; it lasts for one term. The Copy methods throw only once that has ended.
+// Thread-safe; it lasts for one term. The Copy methods throw once that has ended, or if neither disk
+// stores the version.
 class MirrorSender {
  public:
   // Calls its argument with the log's store, under the lock that the log's writes hold.
@@ -31,6 +35,9 @@ class MirrorSender {
   void CopyLogUpdate(const LogStore& store, uint64_t kept_index);
   // Until `stop_token` stops: checks the session, and makes the mirror current whenever it is not.
   void MaintainMirror(const LogReader& read_log, const std::stop_token& stop_token);
+  // For a coordinator whose services do not run, and will not: gives the other one every write that it lacks,
+  // and then ends the term. Throws EnvironmentError or UserError with the cause if that is not yet possible.
+  void HandOverTerm(const DiskState& peer_disk, const std::stop_token& stop_token);
   // A line for `tercet doctor`. Throws EnvironmentError with the cause if no takeover is possible now.
   std::string CheckTakeover();
 
@@ -41,17 +48,27 @@ class MirrorSender {
     std::map<std::string, uint64_t> file_sizes;  // at the mirror
     uint64_t log_index = 0;                      // up to which the two logs are equal
     bool is_log_copied = false;
-    bool is_encrypted = false;
-    bool is_current = false;
+    bool is_complete = false;  // the mirror has every write, and its version
+    bool is_current = false;   // the voters know that
   };
 
+  void CheckPeerIsIncluded();
   void CopyState(const LogReader& read_log, const std::stop_token& stop_token);
+  // As CopyState, but a failure ends the session instead of throwing.
+  void TryCopyState(const LogReader& read_log, const std::stop_token& stop_token);
   // The rest requires mutex_. This one runs `send` if a session is open, and returns whether it succeeded.
   // Otherwise the session ends, and the voters learn of it.
   bool SendInSession(const std::function<void(Session&)>& send);
   bool CheckSession();
-  void SendFile(Session& session, const std::string& path, bool is_append);
-  void SendLog(Session& session, const LogStore& store);
+  // As SendInSession, and then stores the write's version. `send` gets that version if the mirror is
+  // complete.
+  void SendWrite(const std::function<void(Session&, const StateVersion&)>& send);
+  StateVersion AllocateVersion();
+  // A step of the initial copy. If only the passive coordinator's file is intact, it repairs this one's.
+  void SendDifferingFile(Session& session, const std::string& path, const MirrorInventory& inventory);
+  void SendFile(Session& session, const std::string& path, bool is_append, const StateVersion& version = {});
+  void SendUpdate(const FileUpdate& update, std::string bytes);
+  void SendLog(Session& session, const LogStore& store, const StateVersion& version = {});
   CallOptions GetCallOptions(uint64_t byte_count) const;
 
   Election& election_;
@@ -61,6 +78,7 @@ class MirrorSender {
   const std::filesystem::path state_directory_;
   std::mutex mutex_;  // locked after the log's
   std::optional<Session> session_;
+  uint64_t write_count_ = 0;
   std::string failure_;  // why there is no session
 };
 

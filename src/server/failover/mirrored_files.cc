@@ -9,11 +9,13 @@ namespace tercet {
 
 namespace fs = std::filesystem;
 
+bool IsValuePath(const fs::path& path) { return path.extension() == ".value"; }
+
 bool IsMirroredPath(const fs::path& relative_path) {
-  if (relative_path == "egress.ledger" || relative_path == "stall_histories.json") return true;
+  if (relative_path == kLedgerFileName || relative_path == "stall_histories.json") return true;
   const std::string directory = relative_path.parent_path();
-  return relative_path.extension() == ".value" && IsIdentifier(directory) &&
-         directory != kVoterDirectoryName && directory != kActivityDirectoryName;
+  return IsValuePath(relative_path) && IsIdentifier(directory) && directory != kVoterDirectoryName &&
+         directory != kActivityDirectoryName;
 }
 
 std::set<std::string> ListMirroredPaths(const fs::path& state_directory) {

@@ -4,15 +4,18 @@
 
 #include <chrono>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "log/log_store.h"
 #include "server/api/method.h"
+#include "server/failover/disk_state.h"
 
 namespace tercet {
 
 inline constexpr size_t kVoterCount = 3;
+inline constexpr size_t kWitnessIndex = 2;
 
 // While a voter is unavailable, the holder excludes it from all quorums. Each of the other two then stores
 // every decision, so either can catch up from the other alone.
@@ -52,8 +55,10 @@ struct Vote {
   VoterState state;
   bool has_caught_up = false;      // as Voter::CatchUp returns
   bool has_granted_lease = false;  // since this process started
+  DiskState disk;                  // only in the response to kPollVoter
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Vote, is_granted, state, has_caught_up, has_granted_lease)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Vote, is_granted, state, has_caught_up, has_granted_lease,
+                                                disk)
 
 constexpr MessageType MakeFailoverMessageType(std::string_view name) {
   return {.name = name, .sender_roles = {Role::kCoordinator}};
@@ -80,8 +85,10 @@ struct MirrorInventory {
   std::map<std::string, FileDigest> files;
   LogPosition committed;
   bool is_encrypted = false;
+  std::set<std::string> intact_values;  // the paths in `files` for which IsIntactValue holds
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MirrorInventory, session_id, files, committed, is_encrypted)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MirrorInventory, session_id, files, committed, is_encrypted,
+                                                intact_values)
 
 // The header of kMirrorFile, whose payload has the bytes.
 struct FileUpdate {
@@ -89,8 +96,21 @@ struct FileUpdate {
   std::string path;
   uint64_t offset = 0;  // 0 replaces the file; any other must be its size
   bool is_removal = false;
+  // Unless 0, this is one of several chunks, which replace the file once they have reached this size.
+  uint64_t replacement_bytes = 0;
+  StateVersion version;  // that the disk has after this update; term 0: unchanged
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FileUpdate, session_id, path, offset, is_removal)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FileUpdate, session_id, path, offset, is_removal,
+                                                replacement_bytes, version)
+
+// The header of kReadMirrorFile, whose response has the bytes.
+struct FileRange {
+  std::string session_id;
+  std::string path;
+  uint64_t offset = 0;
+  uint64_t byte_count = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FileRange, session_id, path, offset, byte_count)
 
 // The arguments of LogStore::WriteUpdate.
 struct LogUpdate {
@@ -98,8 +118,9 @@ struct LogUpdate {
   LogPosition kept;
   std::vector<LogEntry> entries;
   LogMetadata metadata;
+  StateVersion version;  // as in FileUpdate
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogUpdate, session_id, kept, entries, metadata)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LogUpdate, session_id, kept, entries, metadata, version)
 
 // The request is the sender's term. It ends the previous session.
 inline constexpr Method<uint64_t, MirrorInventory> kOpenMirror{
@@ -107,6 +128,7 @@ inline constexpr Method<uint64_t, MirrorInventory> kOpenMirror{
 // Fails unless the request is the ID of the open session.
 inline constexpr Method<std::string, NoBody> kCheckMirror{MakeFailoverMessageType("failover.check_mirror")};
 inline constexpr MessageType kMirrorFile = MakeFailoverMessageType("failover.mirror_file");
+inline constexpr MessageType kReadMirrorFile = MakeFailoverMessageType("failover.read_mirror_file");
 inline constexpr Method<LogUpdate, NoBody> kMirrorLog{MakeFailoverMessageType("failover.mirror_log")};
 
 }  // namespace tercet

@@ -29,11 +29,14 @@ Voter::Voter(const std::filesystem::path& directory, std::chrono::milliseconds l
     : lease_duration_(lease_duration), store_(directory), lease_end_(ReadLeaseClock() + lease_duration) {
   if (const std::optional<std::string> text = store_.ReadRestorableValue(kStateKey))
     state_ = nlohmann::json::parse(*text);
-  accepted_term_ = state_.record.term;
 }
 
-void Voter::RegisterHandlers(Transport& transport) {
-  ServeMethod(transport, kPollVoter, [this](NoBody) { return PollState(); });
+void Voter::RegisterHandlers(Transport& transport, const DiskStateStore& disk) {
+  ServeMethod(transport, kPollVoter, [this, &disk](NoBody) {
+    Vote vote = PollState();
+    vote.disk = disk.GetState();
+    return vote;
+  });
   ServeMethod(transport, kPromiseTerm, [this](uint64_t term) { return PromiseTerm(term); });
   ServeMethod(transport, kAcceptRecord,
               [this](const ElectionRecord& record) { return AcceptRecord(record); });
@@ -62,11 +65,6 @@ void Voter::EndInheritedLease() {
   if (!has_granted_lease_) lease_end_ = {};
 }
 
-uint64_t Voter::GetAcceptedTerm() const {
-  const std::scoped_lock lock(mutex_);
-  return accepted_term_;
-}
-
 Vote Voter::PollState() const {
   const std::scoped_lock lock(mutex_);
   return MakeVote(has_caught_up_ && ReadLeaseClock() >= lease_end_);
@@ -84,7 +82,6 @@ Vote Voter::AcceptRecord(const ElectionRecord& record) {
   const std::scoped_lock lock(mutex_);
   if (!has_caught_up_ || record.term < state_.promised_term) return MakeVote(false);
   if (record > state_.record) StoreState({record.term, record});
-  accepted_term_ = record.term;
   has_granted_lease_ = true;
   lease_end_ = ReadLeaseClock() + lease_duration_;
   return MakeVote(true);

@@ -23,8 +23,8 @@ class Voter {
   // one starts now.
   Voter(const std::filesystem::path& directory, std::chrono::milliseconds lease_duration);
 
-  // `transport` must stop before this object is destroyed.
-  void RegisterHandlers(Transport& transport);
+  // `transport` must stop before this object or `disk` is destroyed.
+  void RegisterHandlers(Transport& transport, const DiskStateStore& disk);
 
   // Any start may be one from an old disk, so nothing is granted until this has returned true. `peer_states`
   // were read after that start, and are indexed by voter. It needs those of both other voters, or one that
@@ -33,9 +33,6 @@ class Voter {
   // Ends the lease that the constructor started. Requires that, after it, neither other voter had granted
   // one: a running holder has the lease of its own voter.
   void EndInheritedLease();
-  // The term of the latest record that did not come from CatchUp. A lower one than the others' shows a lost
-  // disk.
-  uint64_t GetAcceptedTerm() const;
 
   Vote PollState() const;
   // Granted once for each term, and never during a lease.
@@ -53,7 +50,6 @@ class Voter {
   VoterState state_;
   bool has_caught_up_ = false;
   bool has_granted_lease_ = false;
-  uint64_t accepted_term_ = 0;
   std::chrono::nanoseconds lease_end_;
 };
 

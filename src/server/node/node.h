@@ -24,9 +24,11 @@ struct NodeOptions {
   std::chrono::milliseconds list_loss_timeout{15'000};  // until a segment list that no node has is lost
   std::chrono::seconds compaction_delay{30};            // the least age of a snapshot that is compacted
   std::chrono::milliseconds lease_duration{4000};       // from a coordinator's last renewal until a takeover
-  // StartVotingNode sets these two, and `file_system`, for the active coordinator.
+  // StartVotingNode sets these three, and `file_system`, for the active coordinator.
   MirrorSender* mirror = nullptr;
   std::function<bool()> has_lease;
+  std::function<void()>
+      report_restart_failure;  // called once a restart of the services has failed repeatedly
 };
 
 // Serves on its own threads until it is destroyed. Destruction writes nothing that recovery needs, so it is

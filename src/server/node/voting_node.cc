@@ -16,9 +16,10 @@ namespace tercet {
 namespace {
 
 constexpr std::chrono::milliseconds kTermCheckInterval{50};
+constexpr std::chrono::seconds kStartRetryInterval{1};
 
 size_t GetVoterIndex(const NodeConfig& config) {
-  if (config.role == Role::kWorker) return 2;
+  if (config.role == Role::kWorker) return kWitnessIndex;
   return config.is_standby ? 1 : 0;
 }
 
@@ -56,16 +57,17 @@ class VotingNode : public Node {
         federation_(LoadFederation(config.federation_file)),
         voter_lock_(config.state_directory / kVoterDirectoryName),
         voter_(config.state_directory / kVoterDirectoryName, options_.lease_duration),
+        disk_(config.state_directory),
         transport_(MakeVoterTransportOptions(config, federation_)),
-        election_(transport_, voter_, config.voter_addresses, GetVoterIndex(config),
+        election_(transport_, voter_, disk_, config.voter_addresses, GetVoterIndex(config),
                   options_.lease_duration) {
     std::filesystem::permissions(config.state_directory, std::filesystem::perms::owner_all);
-    voter_.RegisterHandlers(transport_);
+    voter_.RegisterHandlers(transport_, disk_);
     if (config.role == Role::kWorker) {
       worker_services_ = start_services_(config_, options_);
     } else {
       StoreFilePolicy(config, federation_);
-      receiver_ = std::make_unique<MirrorReceiver>(transport_, voter_, config.state_directory);
+      receiver_ = std::make_unique<MirrorReceiver>(transport_, voter_, disk_, config.state_directory);
       term_thread_ = std::jthread([this](const std::stop_token& stop_token) { RunTerms(stop_token); });
     }
     transport_.StartServing();
@@ -96,22 +98,51 @@ class VotingNode : public Node {
     spdlog::info("event=coordinator_passive");
     const auto metrics_server = StartMetricsServer(
         config_, federation_, transport_, {[] { throw EnvironmentError("this coordinator is passive"); }});
-    return election_.AcquireTerm(stop_token);
+    return election_.AcquireTerm(stop_token, std::exchange(has_resigned_, false));
   }
 
   void RunTerm(const ElectionRecord& first_record, const std::stop_token& stop_token) {
     receiver_->SetActive(true);
     Leadership leadership(election_, first_record);
     if (leadership.GetEndToken().stop_requested()) return;
-    spdlog::info("event=coordinator_active term={}", first_record.term);
     MirrorSender mirror(election_, leadership, config_.state_directory);
+    // A coordinator that cannot serve keeps the term only while the other one cannot take over.
+    std::string last_cause;
+    do {
+      const bool is_outdated = disk_.IsOutdated();
+      if (!is_outdated) RunServices(leadership, mirror, stop_token);
+      if (leadership.GetEndToken().stop_requested() || stop_token.stop_requested()) return;
+      try {
+        const DiskState peer_disk = election_.PollPeerDisk();
+        if (is_outdated && !disk_.IsOutdated()) continue;
+        mirror.HandOverTerm(peer_disk, stop_token);
+        has_resigned_ = true;
+        return;
+      } catch (const std::runtime_error& error) {
+        if (std::exchange(last_cause, error.what()) != error.what())
+          spdlog::warn("event=handover_delayed is_outdated={} cause={:?}", is_outdated, last_cause);
+      }
+    } while (SleepFor(kStartRetryInterval, stop_token) && !leadership.GetEndToken().stop_requested());
+  }
+
+  // Returns when the term ends, after a stop request, or if the services fail to start or to restart.
+  void RunServices(Leadership& leadership, MirrorSender& mirror, const std::stop_token& stop_token) {
+    spdlog::info("event=coordinator_active term={}", leadership.GetTerm());
     const std::unique_ptr<FileSystem> file_system = MakeMirroredFileSystem(mirror);
+    std::atomic<bool> has_restart_failed = false;
     NodeOptions options = options_;
     options.file_system = file_system.get();
     options.mirror = &mirror;
     options.has_lease = [&] { return leadership.HasLease(); };
-    const std::unique_ptr<Node> services = start_services_(config_, options);
-    while (!leadership.GetEndToken().stop_requested() && SleepFor(kTermCheckInterval, stop_token)) continue;
+    options.report_restart_failure = [&] { has_restart_failed = true; };
+    try {
+      const std::unique_ptr<Node> services = start_services_(config_, options);
+      while (!leadership.GetEndToken().stop_requested() && !has_restart_failed &&
+             SleepFor(kTermCheckInterval, stop_token))
+        continue;
+    } catch (const std::exception& error) {
+      spdlog::error("event=takeover_failed cause={:?}", error.what());
+    }
   }
 
   const NodeConfig config_;
@@ -120,10 +151,12 @@ class VotingNode : public Node {
   const Federation federation_;
   const DirectoryLock voter_lock_;
   Voter voter_;
+  DiskStateStore disk_;
   Transport transport_;
   Election election_;
   std::unique_ptr<MirrorReceiver> receiver_;
   std::unique_ptr<Node> worker_services_;
+  bool has_resigned_ = false;
   std::jthread term_thread_;
   std::jthread catch_up_thread_;
 };

@@ -1,5 +1,7 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "net/ledger_checksum.h"
 #include "server/failover/mirror_receiver.h"
 #include "server/failover/mirrored_file_system.h"
 #include "server/failover/mirrored_files.h"
@@ -18,15 +20,16 @@ struct VoterNode {
   explicit VoterNode(const TestNetwork& network)
       : transport(network.MakeTransport("bank", Role::kCoordinator, "voter")) {
     voter.CatchUp({std::nullopt, VoterState{}, VoterState{}});
-    voter.RegisterHandlers(*transport);
+    voter.RegisterHandlers(*transport, disk);
     transport->StartServing();
   }
   ~VoterNode() { transport->Stop(); }
 
   TemporaryDirectory directory;
   Voter voter{directory.GetPath() / kVoterDirectoryName, std::chrono::milliseconds(0)};
+  DiskStateStore disk{directory.GetPath()};
   std::unique_ptr<Transport> transport;
-  MirrorReceiver receiver{*transport, voter, directory.GetPath()};
+  MirrorReceiver receiver{*transport, voter, disk, directory.GetPath()};
 };
 
 // The active coordinator's lease outlasts the test, and the voters ignore it, as if its clock had stopped.
@@ -52,6 +55,22 @@ class MirrorTest : public testing::Test {
     file->Sync();
   }
 
+  // Ends the session, as a restart of the passive coordinator does, and waits for the next one.
+  void RepeatInitialCopy() {
+    standby_.receiver.SetActive(false);
+    outputs_.WriteValue("unmirrored", "shares");
+    ASSERT_FALSE(IsStandbyEligible());
+    MakeMirrorCurrent();
+  }
+
+  std::vector<fs::path> ListKeptFiles(const std::string& name) const {
+    std::vector<fs::path> paths;
+    for (const std::string& file_name : GetSystemFileSystem().ListDirectory(target_)) {
+      if (file_name.starts_with(name + ".replaced-")) paths.push_back(target_ / file_name);
+    }
+    return paths;
+  }
+
   TestNetwork network_{{"bank"}};
   VoterNode active_{network_};
   VoterNode standby_{network_};
@@ -60,6 +79,7 @@ class MirrorTest : public testing::Test {
   fs::path target_ = standby_.directory.GetPath();
   Election election_{*active_.transport,
                      active_.voter,
+                     active_.disk,
                      {active_.transport->GetListenAddress(), standby_.transport->GetListenAddress(),
                       witness_.transport->GetListenAddress()},
                      0,
@@ -132,6 +152,79 @@ TEST_F(MirrorTest, ExcludedVoterCompletesNoQuorum) {
   standby_.transport->Stop();
   EXPECT_FALSE(election_.WriteRecord({.term = 1, .sequence_number = 1, .exclusion = {2, 1}}));
   EXPECT_TRUE(election_.WriteRecord({.term = 1, .sequence_number = 2, .exclusion = {1, 2}}));
+}
+
+TEST_F(MirrorTest, OnlyADiskThatLacksAWriteIsOlder) {
+  outputs_.WriteValue("first", "shares");
+  EXPECT_TRUE(active_.disk.GetState().IsNewerThan(standby_.disk.GetState()));
+  MakeMirrorCurrent();
+  AppendToLedger("first");
+  WriteEntry(1, "first");
+  const DiskState backup = DiskStateStore(target_).GetState();
+  EXPECT_TRUE(DiskStateStore(source_).GetState().HasSameWrites(backup));
+  outputs_.RemoveValue("first");
+  EXPECT_TRUE(DiskStateStore(source_).GetState().IsNewerThan(backup));
+  EXPECT_TRUE(DiskStateStore(source_).GetState().HasSameWrites(DiskStateStore(target_).GetState()));
+  standby_.transport->Stop();
+  WriteEntry(2, "second");
+  EXPECT_TRUE(DiskStateStore(source_).GetState().IsNewerThan(DiskStateStore(target_).GetState()));
+}
+
+TEST_F(MirrorTest, DamagedValueIsRepairedFromTheStandby) {
+  MakeMirrorCurrent();
+  outputs_.WriteValue("changed", "shares");
+  outputs_.WriteValue("extended", "shares");
+  outputs_.WriteValue("truncated", "shares");
+  outputs_.WriteValue("damaged_copy", "shares");
+  const auto damage = [](const fs::path& path, size_t removed_bytes, const std::string& suffix) {
+    const std::string content = ReadFile(path);
+    WriteFileAtomically(path, content.substr(0, content.size() - removed_bytes) + suffix);
+  };
+  damage(source_ / "outputs/changed.value", 1, "S");
+  damage(source_ / "outputs/extended.value", 0, "S");
+  damage(source_ / "outputs/truncated.value", 1, "");
+  damage(target_ / "outputs/damaged_copy.value", 1, "");
+  RepeatInitialCopy();
+  for (const char* key : {"changed", "extended", "truncated", "damaged_copy"}) {
+    EXPECT_EQ(outputs_.ReadValue(key), "shares") << key;
+    EXPECT_EQ(ChecksummedStore(target_ / "outputs").ReadValue(key), "shares") << key;
+  }
+}
+
+TEST_F(MirrorTest, DamagedLedgerLinesAreRepairedFromTheStandby) {
+  MakeMirrorCurrent();
+  std::string text = AppendLedgerChecksum(R"({"line":0)");
+  for (int index = 1; index < 9; ++index)
+    text += "\n" + AppendLedgerChecksum(fmt::format(R"({{"line":{})", index));
+  AppendToLedger(text);
+  std::string damaged = text;
+  damaged[text.find("line")] = '\n';
+  damaged[text.find(R"({"line":3)") - 1] = '\0';
+  damaged.back() = ']';
+  WriteFileAtomically(source_ / "egress.ledger", damaged);
+  RepeatInitialCopy();
+  EXPECT_EQ(ReadFile(source_ / "egress.ledger"), text);
+  EXPECT_EQ(ReadFile(target_ / "egress.ledger"), text);
+  EXPECT_THAT(ListKeptFiles("egress.ledger"), ElementsAre());
+}
+
+TEST_F(MirrorTest, StandbyKeepsALedgerThatTheActiveCoordinatorHasLost) {
+  MakeMirrorCurrent();
+  AppendToLedger("first, second");
+  fs::remove(source_ / "egress.ledger");
+  AppendToLedger("third");
+  EXPECT_EQ(ReadFile(target_ / "egress.ledger"), "third");
+  ASSERT_EQ(ListKeptFiles("egress.ledger").size(), 1);
+  EXPECT_EQ(ReadFile(ListKeptFiles("egress.ledger").front()), "first, second");
+}
+
+TEST_F(MirrorTest, StandbyKeepsALogThatTheActiveCoordinatorHasLost) {
+  const LogEntry entry = MakeNextEntry({}, 0, {"bank", "committed", ""});
+  LogStore(target_ / "log")
+      .WriteUpdate(0, std::span(&entry, 1), {.certificate = {.position = entry.position}});
+  MakeMirrorCurrent();
+  ASSERT_EQ(ListKeptFiles("log").size(), 1);
+  EXPECT_EQ(LogStore(ListKeptFiles("log").front()).GetLastPosition(), entry.position);
 }
 
 TEST(MirroredPathTest, ExcludesTheFilesOfOneMachineAndOtherDirectories) {

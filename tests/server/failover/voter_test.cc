@@ -65,7 +65,6 @@ TEST(VoterTest, GrantsNothingUntilItHasReadBothPeers) {
   const Vote vote = voter.PromiseTerm(3);
   EXPECT_TRUE(vote.is_granted);
   EXPECT_EQ(vote.state.record, latest.record);
-  EXPECT_EQ(voter.GetAcceptedTerm(), 0);
 }
 
 TEST(VoterTest, OnePeerSufficesOnlyWithTheSameExclusionOfTheThird) {
