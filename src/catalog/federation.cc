@@ -299,11 +299,6 @@ Organization LoadMemberFile(const std::filesystem::path& directory, const std::s
   return ReadMemberFile(GetMemberFilePath(directory, organization), organization);
 }
 
-bool IsSameCertificate(const std::string& left, const std::string& right) {
-  const auto skip_spaces = std::views::filter([](unsigned char byte) { return std::isspace(byte) == 0; });
-  return std::ranges::equal(left | skip_spaces, right | skip_spaces);
-}
-
 bool IsCaSuperseded(const Organization& preferred, const Organization& other) {
   const auto is_retired = [&](const std::string& certificate) {
     return IsRetired(preferred, certificate) || IsRetired(other, certificate);

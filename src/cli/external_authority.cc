@@ -52,10 +52,21 @@ std::optional<Credentials> LoadRequestedCredentials(const fs::path& directory, c
     Credentials credentials =
         LoadCredentials({.certificate = path, .private_key = GetRequestPath(directory, peer.name, "key")});
     CheckIssuedCredentials(credentials, peer, ReadFile(directory / "ca.crt"));
+    if (const fs::path request_path = GetRequestPath(directory, peer.name, "csr"); fs::exists(request_path))
+      CheckRequestedHost(credentials.certificate, ReadFile(request_path));
     return credentials;
   } catch (const UserError& error) {
     throw UserError(fmt::format("cannot install {}: {}", path.string(), error.what()));
   }
+}
+
+bool HasSignedRequest(const fs::path& directory, const std::string& name) {
+  return fs::exists(GetRequestPath(directory, name, "crt"));
+}
+
+std::optional<std::string> FindRequestedKeyFingerprint(const fs::path& directory, const std::string& name) {
+  const fs::path path = GetRequestPath(directory, name, "key");
+  return fs::exists(path) ? std::optional(ComputeKeyPairFingerprint(ReadFile(path))) : std::nullopt;
 }
 
 void RemoveRequest(const fs::path& directory, const std::string& name) {

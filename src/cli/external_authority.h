@@ -26,4 +26,10 @@ std::filesystem::path WriteMissingRequest(const std::filesystem::path& directory
 std::optional<Credentials> LoadRequestedCredentials(const std::filesystem::path& directory, const Peer& peer);
 void RemoveRequest(const std::filesystem::path& directory, const std::string& name);
 
+// Whether the certificate of a pending request has been saved.
+bool HasSignedRequest(const std::filesystem::path& directory, const std::string& name);
+// ComputeKeyPairFingerprint of a pending request's key.
+std::optional<std::string> FindRequestedKeyFingerprint(const std::filesystem::path& directory,
+                                                       const std::string& name);
+
 }  // namespace tercet

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <toml++/toml.h>
 
+#include <algorithm>
 #include <iterator>
 #include <regex>
 #include <sstream>
@@ -58,6 +59,19 @@ std::set<std::string> ReadIssuedFingerprints(const fs::path& directory, const st
   const fs::path path = GetIssuedListPath(directory, name);
   std::istringstream text(fs::exists(path) ? ReadFile(path) : "");
   return {std::istream_iterator<std::string>(text), std::istream_iterator<std::string>()};
+}
+
+void AddIssuedFingerprints(const fs::path& directory, const std::string& name,
+                           const std::set<std::string>& added_fingerprints) {
+  std::set<std::string> fingerprints = ReadIssuedFingerprints(directory, name);
+  if (std::ranges::includes(fingerprints, added_fingerprints)) return;
+  fingerprints.insert(added_fingerprints.begin(), added_fingerprints.end());
+  WriteFileAtomically(GetIssuedListPath(directory, name), fmt::format("{}\n", fmt::join(fingerprints, "\n")));
+}
+
+// The key's fingerprint covers every certificate of that key. Nodes of earlier releases know only the other.
+std::set<std::string> ComputeFingerprints(const std::string& certificate) {
+  return {ComputePublicKeyFingerprint(certificate), ComputeCertificateFingerprint(certificate)};
 }
 
 }  // namespace
@@ -207,10 +221,7 @@ CredentialFiles OrganizationDirectory::IssueMissingCredentials(Role role, const 
     SaveCredentials(IssueCredentials(authority_, role, name, GetCertifiedHost(role, name)), files);
   }
   CheckExistingCredentials(directory_, {organization_, role, name});
-  if (std::set<std::string> fingerprints = ReadIssuedFingerprints(directory_, name);
-      fingerprints.insert(ComputeCertificateFingerprint(ReadFile(files.certificate))).second)
-    WriteFileAtomically(GetIssuedListPath(directory_, name),
-                        fmt::format("{}\n", fmt::join(fingerprints, "\n")));
+  AddIssuedFingerprints(directory_, name, ComputeFingerprints(ReadFile(files.certificate)));
   return GetCredentialFiles("", name);
 }
 
@@ -253,6 +264,12 @@ void OrganizationDirectory::RevokeCredentials(const std::string& name) const {
     WriteFileAtomically(directory_ / "revoked" / file_name,
                         ReadFile(directory_ / "renewed" / name / file_name));
   const CredentialFiles files = GetCredentialFiles(directory_, name);
+  // A pending request's key is as old as the others, unless this command repeats the one that replaced it.
+  if (fs::exists(files.certificate) || !HasSignedRequest(directory_, name)) {
+    if (const std::optional<std::string> fingerprint = FindRequestedKeyFingerprint(directory_, name))
+      AddIssuedFingerprints(directory_, name, {*fingerprint});
+    RemoveRequest(directory_, name);
+  }
   if (!fs::exists(files.certificate)) return;
   const std::string certificate = ReadFile(files.certificate);
   WriteFileAtomically(directory_ / "revoked" / (ComputeCertificateFingerprint(certificate) + ".crt"),
@@ -273,8 +290,7 @@ std::string OrganizationDirectory::WriteMemberFile(const std::set<std::string>& 
     history.revoked_certificates.merge(ReadIssuedFingerprints(directory_, name));
   for (const std::string& name : GetSystemFileSystem().ListDirectory(directory_ / "revoked")) {
     if (!name.ends_with(".crt")) continue;
-    history.revoked_certificates.insert(
-        ComputeCertificateFingerprint(ReadFile(directory_ / "revoked" / name)));
+    history.revoked_certificates.merge(ComputeFingerprints(ReadFile(directory_ / "revoked" / name)));
   }
   std::string fingerprints;
   for (const std::string& fingerprint : history.revoked_certificates)

@@ -136,6 +136,29 @@ void CheckIssuedCredentials(const Credentials& credentials, const Peer& peer,
   if (IsNodeRole(peer.role)) VerifyForPurpose(*certificate, *issuer, X509_PURPOSE_SSL_SERVER);
 }
 
+void CheckRequestedHost(const std::string& certificate, const std::string& request) {
+  STACK_OF(X509_EXTENSION)* extensions = X509_REQ_get_extensions(ParsePemRequest(request).get());
+  const OpenSslPtr<GENERAL_NAMES, GENERAL_NAMES_free> names(
+      static_cast<GENERAL_NAMES*>(X509V3_get_d2i(extensions, NID_subject_alt_name, nullptr, nullptr)));
+  sk_X509_EXTENSION_pop_free(extensions, X509_EXTENSION_free);
+  if (!names || sk_GENERAL_NAME_num(names.get()) == 0) return;
+  int type = 0;
+  const auto* name =
+      static_cast<const ASN1_STRING*>(GENERAL_NAME_get0_value(sk_GENERAL_NAME_value(names.get(), 0), &type));
+  if (type != GEN_IPADD && type != GEN_DNS) return;
+  const unsigned char* bytes = ASN1_STRING_get0_data(name);
+  const size_t byte_count = ASN1_STRING_length(name);
+  const CertificatePtr parsed = ParsePemCertificate(certificate);
+  if ((type == GEN_IPADD ? X509_check_ip(parsed.get(), bytes, byte_count, 0)
+                         : X509_check_host(parsed.get(), reinterpret_cast<const char*>(bytes), byte_count,
+                                           X509_CHECK_FLAG_NEVER_CHECK_SUBJECT, nullptr)) == 1)
+    return;
+  throw UserError(
+      "it lacks the subject alternative name of the request, which PostgreSQL clients verify; have the CA "
+      "copy "
+      "the request's extensions, as `openssl x509 -req -copy_extensions copy` does");
+}
+
 bool IsGeneratedAuthority(const std::string& certificate) {
   const CertificatePtr parsed = ParsePemCertificate(certificate);
   return X509_NAME_get_index_by_NID(X509_get_subject_name(parsed.get()), NID_commonName, -1) >= 0 &&
@@ -175,6 +198,17 @@ bool IsCaCertificate(const std::string& certificate) {
 
 std::string ComputeCertificateFingerprint(const std::string& certificate) {
   return ComputeSha256Hex(EncodeDerCertificate(*ParsePemCertificate(certificate)));
+}
+
+std::string ComputePublicKeyFingerprint(const std::string& certificate) {
+  const CertificatePtr parsed = ParsePemCertificate(certificate);
+  const EVP_PKEY* key = X509_get0_pubkey(parsed.get());
+  if (key == nullptr) throw UserError("the certificate's public key is malformed: " + TakeOpenSslError());
+  return ComputeSha256Hex(EncodeDerPublicKey(*key));
+}
+
+std::string ComputeKeyPairFingerprint(const std::string& private_key) {
+  return ComputeSha256Hex(EncodeDerPublicKey(*ParsePemPrivateKey(private_key)));
 }
 
 }  // namespace tercet

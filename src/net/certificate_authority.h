@@ -29,6 +29,10 @@ CertificateRequest CreateCertificateRequest(const Peer& peer, const std::string&
 void CheckIssuedCredentials(const Credentials& credentials, const Peer& peer,
                             const std::string& ca_certificates);
 
+// Throws UserError unless a PEM certificate has the alternative name of `request`, which is the text of a
+// CertificateRequest.
+void CheckRequestedHost(const std::string& certificate, const std::string& request);
+
 // Whether CreateCertificateAuthority created a PEM certificate. Its subject then names its organization.
 bool IsGeneratedAuthority(const std::string& certificate);
 
@@ -48,5 +52,9 @@ bool IsCaCertificate(const std::string& certificate);
 
 // The SHA-256 of a PEM certificate in hexadecimal, as browsers show it. Throws UserError if it is malformed.
 std::string ComputeCertificateFingerprint(const std::string& certificate);
+// Likewise of its public key, as a DER SubjectPublicKeyInfo.
+std::string ComputePublicKeyFingerprint(const std::string& certificate);
+// The same for the public key of a PEM private key.
+std::string ComputeKeyPairFingerprint(const std::string& private_key);
 
 }  // namespace tercet

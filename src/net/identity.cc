@@ -12,6 +12,7 @@
 #include "common/error.h"
 #include "common/files.h"
 #include "net/certificate_authority.h"
+#include "net/certificate_revocation.h"
 #include "net/openssl.h"
 
 namespace tercet {
@@ -146,15 +147,16 @@ TrustStore::TrustStore(std::map<std::string, std::string> ca_certificates)
         throw UserError(fmt::format(
             "missing; save the member file that {0} sent as members/{0}.toml beside the federation file",
             organization));
-      if (!IsGeneratedAuthority(pem)) {
-        const auto [entry, is_new] =
-            organizations_by_ca.emplace(ComputeCertificateFingerprint(pem), organization);
-        if (is_new) continue;
+      if (IsGeneratedAuthority(pem)) {
+        const std::string subject = GetCertificateOrganization(pem);
+        if (subject != organization) throw UserError(fmt::format("it is the certificate of '{}'", subject));
+      }
+      const auto [entry, is_new] =
+          organizations_by_ca.emplace(ComputePublicKeyFingerprint(pem), organization);
+      if (!is_new) {
         throw UserError(
             fmt::format("it is also the CA of '{}', and could certify nodes of both", entry->second));
       }
-      const std::string subject = GetCertificateOrganization(pem);
-      if (subject != organization) throw UserError(fmt::format("it is the certificate of '{}'", subject));
     } catch (const UserError& error) {
       throw UserError(
           fmt::format("CA certificate of '{}' in the federation file: {}", organization, error.what()));
@@ -181,8 +183,8 @@ Peer TrustStore::VerifyCertificate(std::string_view der_certificate) const {
                     DescribePeer(peer), peer.organization));
   }
   const auto revoked = revoked_certificates_.find(peer.organization);
-  if (revoked != revoked_certificates_.end() &&
-      revoked->second.contains(ComputeSha256Hex(EncodeDerCertificate(*certificate)))) {
+  if (revoked != revoked_certificates_.end() && !revoked->second.empty() &&
+      IsRevoked(*certificate, *ParsePemCertificate(authority->second), revoked->second)) {
     throw UserError(fmt::format("the certificate of {} has been revoked", DescribePeer(peer)));
   }
   return peer;

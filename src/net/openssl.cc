@@ -50,6 +50,12 @@ CertificatePtr ParseDerCertificate(std::string_view der) {
                                      [](BIO* input) { return d2i_X509_bio(input, nullptr); });
 }
 
+OpenSslPtr<X509_REQ, X509_REQ_free> ParsePemRequest(std::string_view pem) {
+  return ParseObject<OpenSslPtr<X509_REQ, X509_REQ_free>>(pem, "PEM certificate request", [](BIO* input) {
+    return PEM_read_bio_X509_REQ(input, nullptr, nullptr, nullptr);
+  });
+}
+
 KeyPtr ParsePemPrivateKey(std::string_view pem) {
   return ParseObject<KeyPtr>(pem, "PEM private key", [](BIO* input) {
     return PEM_read_bio_PrivateKey(input, nullptr, nullptr, nullptr);
@@ -66,6 +72,10 @@ std::string EncodePemRequest(const X509_REQ& request) {
 
 std::string EncodeDerCertificate(const X509& certificate) {
   return EncodeObject([&](BIO* output) { return i2d_X509_bio(output, &certificate); });
+}
+
+std::string EncodeDerPublicKey(const EVP_PKEY& key) {
+  return EncodeObject([&](BIO* output) { return i2d_PUBKEY_bio(output, &key); });
 }
 
 std::string EncodePemPrivateKey(const EVP_PKEY& key) {

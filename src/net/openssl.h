@@ -31,11 +31,14 @@ void CheckOpenSsl(long result, std::string_view operation);
 // Each throws UserError for malformed input.
 CertificatePtr ParsePemCertificate(std::string_view pem);
 CertificatePtr ParseDerCertificate(std::string_view der);
+OpenSslPtr<X509_REQ, X509_REQ_free> ParsePemRequest(std::string_view pem);
 KeyPtr ParsePemPrivateKey(std::string_view pem);
 
 std::string EncodePemCertificate(const X509& certificate);
 std::string EncodePemRequest(const X509_REQ& request);
 std::string EncodeDerCertificate(const X509& certificate);
+// The SubjectPublicKeyInfo.
+std::string EncodeDerPublicKey(const EVP_PKEY& key);
 std::string EncodePemPrivateKey(const EVP_PKEY& key);
 
 // The subject's attribute `nid`, such as NID_commonName. Throws UserError if it is missing.

@@ -8,6 +8,7 @@
 
 #include "common/directory_lock.h"
 #include "common/threads.h"
+#include "server/failover/disk_state.h"
 #include "server/node/coordinator.h"
 #include "server/node/voting_node.h"
 #include "server/node/worker.h"
@@ -18,6 +19,7 @@ namespace tercet {
 namespace {
 
 constexpr std::chrono::seconds kRestartRetryInterval{1};
+constexpr int kReportedRestartFailureCount = 3;
 
 // Every service holds its policy as a constant. A change restarts them, which is as safe as a crash.
 class RestartableNode : public Node {
@@ -33,6 +35,8 @@ class RestartableNode : public Node {
         policy_(policies_.FindCurrentPolicy(file_federation_.policy_hash)),
         replacement_(LoadReplacement(config.state_directory)) {
     std::filesystem::permissions(config.state_directory, std::filesystem::perms::owner_all);
+    if (config.role == Role::kCoordinator && config.voter_addresses.empty())
+      SupersedeFormerStandby(config.state_directory);
     StartServices();
     restart_thread_ = std::jthread([this](const std::stop_token& stop_token) { ServeRestarts(stop_token); });
   }
@@ -52,6 +56,11 @@ class RestartableNode : public Node {
       organization = MergeOrganizations(organization, member);
     }
     return federation;
+  }
+
+  // The steps of StartServices that depend on the policy and on this machine's files.
+  void CheckPolicy(const PolicyDocument& document) const {
+    std::ignore = MakeTransportOptions(config_, MakeFederation(document));
   }
 
   template <typename Value>
@@ -82,8 +91,12 @@ class RestartableNode : public Node {
     transport_options.has_replaced_party = federation.replacement.has_value();
     transport_options.has_lease = options_.has_lease;
     if (options_.mirror != nullptr) transport_options.ledger_file_system = options_.file_system;
-    const PolicySource source{MakePolicyDocument(file_federation_), file_, previous_file_hash_,
-                              MakeRestartRequester(policy_), MakeRestartRequester(replacement_)};
+    const PolicySource source{MakePolicyDocument(file_federation_),
+                              file_,
+                              previous_file_hash_,
+                              MakeRestartRequester(policy_),
+                              MakeRestartRequester(replacement_),
+                              [this](const PolicyDocument& next) { CheckPolicy(next); }};
     try {
       policies_.SetCurrentPolicy(source.file_policy, document);
     } catch (const EnvironmentError& error) {
@@ -101,11 +114,14 @@ class RestartableNode : public Node {
            !stop_token.stop_requested()) {
       lock.unlock();
       services_.reset();
+      int failure_count = 0;
       do {
         try {
           StartServices();
         } catch (const std::exception& error) {
           spdlog::error("event=restart_failed cause={:?}", error.what());
+          if (++failure_count >= kReportedRestartFailureCount && options_.report_restart_failure)
+            options_.report_restart_failure();
         }
       } while (!services_ && SleepFor(kRestartRetryInterval, stop_token));
       lock.lock();

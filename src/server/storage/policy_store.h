@@ -22,6 +22,8 @@ struct PolicySource {
   std::function<void(const PolicyDocument&)> request_restart;
   // Likewise, with the same policy and other computing parties.
   std::function<void(const PartyReplacement&)> request_replacement;
+  // Throws UserError if this node could not start with that policy.
+  std::function<void(const PolicyDocument&)> check_policy;
 };
 
 // Whether a node that runs `federation` must restart to run `document`: it has another policy, or a later CA

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/ca_certificate.h"
 #include "log/record_json.h"
 
 namespace tercet {
@@ -57,7 +58,7 @@ void FormerRecipients::UpdateAccess() {
     try {
       const Organization keys = LoadKeys(name);
       if (std::ranges::any_of(keys.retired_ca_certificates, [&](const std::string& retired) {
-            return IsSameCertificate(retired, keys.ca_certificate);
+            return IsSameAuthority(retired, keys.ca_certificate);
           }))
         throw UserError("its CA is retired");
       std::ignore = TrustStore(std::map<std::string, std::string>{{name, keys.ca_certificate}});

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/ca_certificate.h"
 #include "catalog/policy_change.h"
 #include "common/crypto.h"
 #include "common/threads.h"
@@ -56,6 +57,25 @@ void CheckJoinerIsReachable(const Organization& joiner, const Federation& curren
           fmt::format("organizations.{}.address is {}, the address of {}; each coordinator needs its own",
                       joiner.name, joiner.coordinator_address, name));
     }
+  }
+}
+
+// A CA can sign for each organization that lists it, also as a retired one.
+void CheckJoinerHasOwnAuthority(const Organization& joiner, const Federation& current,
+                                const Federation& next) {
+  for (const auto& [name, organization] : next.organizations) {
+    const Organization& other =
+        current.organizations.contains(name) ? current.organizations.at(name) : organization;
+    const auto is_shared = [&](const std::string& certificate) {
+      return IsSameAuthority(certificate, joiner.ca_certificate);
+    };
+    if (name == joiner.name ||
+        (!is_shared(other.ca_certificate) && std::ranges::none_of(other.retired_ca_certificates, is_shared)))
+      continue;
+    throw UserError(
+        fmt::format("organizations.{0}.ca_certificate has the key of a CA of {1}, and could certify nodes of "
+                    "both; {0} needs an issuing CA of its own",
+                    joiner.name, name));
   }
 }
 
@@ -287,6 +307,7 @@ PolicyRecord PolicyService::MakeRecord(const PolicyDocument& document) const {
       continue;
     }
     std::ignore = TrustStore(std::map<std::string, std::string>{{name, organization.ca_certificate}});
+    CheckJoinerHasOwnAuthority(organization, current, next);
     for (const std::string& certificate : organization.retired_ca_certificates)
       std::ignore = TrustStore(std::map<std::string, std::string>{{name, certificate}});
     if (organization.coordinator_address.empty())
@@ -422,6 +443,7 @@ PolicyChangeInfo PolicyService::VoteForChange(const PolicyVote& vote) const {
     organization.former_addresses.erase(organization.coordinator_address);
   }
   std::ignore = MakeRecord(record.document);  // validates the added CAs
+  source_.check_policy(record.document);
   PolicyChangeInfo info = DescribeChange(record);
   if (vote.is_dry_run) return info;
   const auto list_missing_voters = [&] {
