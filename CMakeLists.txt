@@ -38,6 +38,7 @@ include(cmake/embed_files.cmake)
 # Each module may depend only on the modules above it.
 add_module(common ${DUCKDB_LIBRARY} ${MPFR_LIBRARY} ${GMPXX_LIBRARY} ${GMP_LIBRARY} OpenSSL::Crypto
            nlohmann_json::nlohmann_json spdlog::spdlog Threads::Threads)
+add_build_id(tercet_common)
 add_module(catalog tercet_common tomlplusplus::tomlplusplus ${ZSTD_LIBRARY})
 add_module(net tercet_catalog OpenSSL::SSL)
 add_module(mpc tercet_common ${XXHASH_LIBRARY})

@@ -51,7 +51,7 @@ check-python: environment
 
 # Its own build directory lets it run concurrently with a build.
 tidy: build/tidy/build.ninja
-	$(BIN)/cmake --build build/tidy --target build.ninja
+	$(BIN)/cmake --build build/tidy --target build_id
 	$(BIN)/python $(BIN)/run-clang-tidy -quiet -hide-progress -j $(JOBS) -p build/tidy \
 	  -clang-tidy-binary $(BIN)/clang-tidy -extra-arg=-Wno-unknown-warning-option \
 	  "-extra-arg=--gcc-toolchain=$(CURDIR)/.env" -extra-arg=--target=x86_64-conda-linux-gnu \

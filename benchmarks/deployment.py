@@ -126,6 +126,10 @@ def initialize_organization(executable: Path, deployment: Deployment, organizati
         f"--coordinator={coordinators[0]}",
         f"--worker={','.join(host.get_address() for host in hosts)}",
         *(f"--gateway={host.name}:{host.gateway_port}" for host in hosts if host.gateway_port),
+        # Nothing uses these listeners, whose derived ports may be those of another node on the host.
+        "--postgres-port=0",
+        "--web-port=0",
+        "--metrics-host=none",
     ]
     federation_lines = run_command(executable, "init", *options)
     (deployment.directory / organization / "ca.key").unlink()

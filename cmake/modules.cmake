@@ -43,3 +43,17 @@ function(add_module name)
     endforeach()
   endif()
 endfunction()
+
+# add_build_id(TARGET) adds to TARGET the definition of GetBuildId(), which follows every source file.
+function(add_build_id target)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/*.cc src/*.h)
+  set(output ${PROJECT_BINARY_DIR}/build_id.cc)
+  add_custom_command(
+    OUTPUT ${output}
+    COMMAND ${CMAKE_COMMAND} -DOUTPUT=${output} -DVERSION=${PROJECT_VERSION}
+            -DSOURCE_DIRECTORY=${PROJECT_SOURCE_DIR}/src -P ${PROJECT_SOURCE_DIR}/cmake/build_id.cmake
+    DEPENDS ${sources} cmake/build_id.cmake)
+  target_sources(${target} PRIVATE ${output})
+  add_custom_target(build_id DEPENDS ${output})
+  add_dependencies(${target} build_id)
+endfunction()

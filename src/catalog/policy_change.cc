@@ -180,7 +180,7 @@ bool KeepsApproval(const Federation& before, const Federation& after,
     const TableDefinition& new_table = after.tables.at(name);
     if (old_table.is_public != new_table.is_public || old_table.publisher != new_table.publisher ||
         !KeepsDisclosureRules(old_table, new_table) ||
-        (new_table.allow_row_level_release && !old_table.allow_row_level_release)) {
+        new_table.allow_row_level_release != old_table.allow_row_level_release) {
       return false;
     }
     for (const size_t index : indexes) {

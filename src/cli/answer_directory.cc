@@ -113,7 +113,8 @@ void AnswerDirectory::CommitFiles(const std::vector<std::string>& query_names) {
     if (staged_formats_.empty() && !query->error) continue;
     for (const auto& [format, extension] : GetExtensions()) {
       ArchiveFile(GetFileName(name, /*is_partial=*/false, format));
-      if (has_partial_answer) ArchiveFile(GetFileName(name, /*is_partial=*/true, format));
+      if (has_partial_answer || IsPartial(*query))
+        ArchiveFile(GetFileName(name, /*is_partial=*/true, format));
     }
   }
 }

@@ -7,6 +7,7 @@
 
 #include "cli/commands.h"
 #include "cli/external_authority.h"
+#include "cli/init_listeners.h"
 #include "cli/init_policy_files.h"
 #include "cli/organization_directory.h"
 #include "common/error.h"
@@ -18,16 +19,6 @@ namespace tercet {
 namespace {
 
 namespace fs = std::filesystem;
-
-// From the node's own port, so that nodes on one machine get distinct ports.
-constexpr uint16_t kPostgresPortOffset = 1000;
-constexpr uint16_t kWebPortOffset = 2000;
-constexpr uint16_t kMetricsPortOffset = 3000;
-constexpr uint16_t kVoterPortOffset = 4000;
-
-bool HasGateway(const InitOptions& options) {
-  return !options.gateway_address.empty() && options.gateway_address != kNoGateway;
-}
 
 std::map<std::string, Role> ListFurtherUsers(const InitOptions& options) {
   std::map<std::string, Role> users;
@@ -123,55 +114,6 @@ void ValidateExistingFiles(const InitOptions& options) {
   for (const auto& [name, role] : ListFurtherUsers(options)) check_credentials(role, name);
 }
 
-// All interfaces, since a machine's public name need not be one of its own addresses.
-std::string ChooseListenAddress(const std::string& advertised_address) {
-  const auto [host, port] = ParseAddress(advertised_address);
-  if (host == "localhost" || host == "::1" || host.starts_with("127.")) return advertised_address;
-  return FormatAddress({host.find(':') == std::string::npos ? "0.0.0.0" : "::", port});
-}
-
-// Empty if `port` is zero. Without `port`, the port is `offset` away from that of `base_address`.
-std::string ChooseListenerAddress(const Address& base_address, uint16_t offset,
-                                  std::optional<uint16_t> port = std::nullopt) {
-  const uint16_t chosen_port = port.value_or(
-      base_address.port <= UINT16_MAX - offset ? base_address.port + offset : base_address.port - offset);
-  return chosen_port == 0 ? "" : FormatAddress({base_address.host, chosen_port});
-}
-
-// Empty unless the node `name` is a voter. The first worker is the witness.
-std::vector<std::string> ListVoterAddresses(const InitOptions& options, const std::string& name) {
-  std::vector<std::string> addresses;
-  if (options.standby_address.empty() ||
-      (name != kCoordinatorName && name != kStandbyName && name != GetWorkerName(0)))
-    return addresses;
-  for (const std::string& address :
-       {options.coordinator_address, options.standby_address, options.worker_addresses.front()})
-    addresses.push_back(ChooseListenerAddress(ParseAddress(address), kVoterPortOffset));
-  return addresses;
-}
-
-NodeConfig MakeNodeConfig(const InitOptions& options, Role role, const std::string& name,
-                          const std::string& address) {
-  NodeConfig config{.role = role,
-                    .name = name,
-                    .listen_address = ChooseListenAddress(address),
-                    .advertised_address = address,
-                    .thread_count = 0,
-                    .voter_addresses = ListVoterAddresses(options, name),
-                    .is_standby = name == kStandbyName};
-  const Address listen_address = ParseAddress(config.listen_address);
-  if (options.metrics_host != "none") {
-    config.metrics_listen_address =
-        ChooseListenerAddress({options.metrics_host, listen_address.port}, kMetricsPortOffset);
-  }
-  if (role == Role::kCoordinator) {
-    config.postgres_listen_address =
-        ChooseListenerAddress(listen_address, kPostgresPortOffset, options.postgres_port);
-    config.web_listen_address = ChooseListenerAddress(listen_address, kWebPortOffset, options.web_port);
-  }
-  return config;
-}
-
 void UpdateCredentials(const InitOptions& options, const OrganizationDirectory& directory, Role role,
                        const std::string& name) {
   if (const auto request_path = directory.UpdateCredentials(role, name, options.renews_certificates)) {
@@ -229,6 +171,7 @@ void InitializeOrganization(InitOptions options) {
   ValidateExistingFiles(options);
   if (options.gateway_address.empty())
     options.gateway_address = LoadMemberFile(options.directory, options.organization).gateway_address;
+  CheckListenerPorts(options);
   const fs::path federation_file =
       options.federation_file.empty() ? fs::path(kFederationFileName) : fs::absolute(options.federation_file);
   const OrganizationDirectory directory(options.directory, options.organization, options.coordinator_address,

@@ -4,20 +4,25 @@
 
 #include "common/error.h"
 #include "common/files.h"
+#include "compiler/search/trial.h"
 #include "server/client/client.h"
 #include "server/sql/views/expansion.h"
 
 namespace tercet {
+namespace {
+
+Definitions LoadDefinitions(const QueryFiles& files,
+                            const std::function<Definitions()>& list_stored_definitions) {
+  if (!files.views_path.empty()) return ApplyStatements({}, ReadQueryFiles({files.views_path})[0].sql);
+  return list_stored_definitions && !files.paths.empty() ? list_stored_definitions() : Definitions();
+}
+
+}  // namespace
 
 std::vector<QueryText> QueryFiles::LoadQueries(
     const std::function<Definitions()>& list_stored_definitions) const {
   std::vector<QueryText> queries = ReadQueryFiles(paths);
-  Definitions definitions;
-  if (!views_path.empty()) {
-    definitions = ApplyStatements({}, ReadQueryFiles({views_path})[0].sql);
-  } else if (list_stored_definitions && !queries.empty()) {
-    definitions = list_stored_definitions();
-  }
+  const Definitions definitions = LoadDefinitions(*this, list_stored_definitions);
   for (QueryText& query : queries) {
     try {
       query.sql = ExpandDefinitions(query.sql, definitions).sql;
@@ -40,6 +45,21 @@ std::vector<QueryText> QueryFiles::LoadQueriesToApprove(
                     queries[index].name));
   }
   return queries;
+}
+
+std::vector<QueryText> QueryFiles::LoadQueriesToRevoke(
+    const std::function<Definitions()>& list_stored_definitions) const {
+  std::vector<QueryText> queries = ReadQueryFiles(paths);
+  const Definitions definitions = LoadDefinitions(*this, list_stored_definitions);
+  for (QueryText& query : queries)
+    CatchRefusal([&] { query.sql = ExpandDefinitions(query.sql, definitions).sql; });
+  return queries;
+}
+
+std::map<std::string, std::string> QueryFiles::ReadFileTexts() const {
+  std::map<std::string, std::string> texts;
+  for (const QueryText& query : ReadQueryFiles(paths)) texts[query.name] = query.sql;
+  return texts;
 }
 
 CLI::Option* AddQueryFileOptions(CLI::App& command, QueryFiles& files) {

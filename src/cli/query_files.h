@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <vector>
 
 #include "compiler/compiler.h"
@@ -22,6 +23,12 @@ struct QueryFiles {
   // review.
   std::vector<QueryText> LoadQueriesToApprove(
       const std::function<Definitions()>& list_stored_definitions) const;
+  // A query that the definitions cannot expand keeps the text of its file, so that no definition prevents a
+  // revocation.
+  std::vector<QueryText> LoadQueriesToRevoke(
+      const std::function<Definitions()>& list_stored_definitions) const;
+  // The unexpanded texts, by query name.
+  std::map<std::string, std::string> ReadFileTexts() const;
 };
 
 // Adds the positional argument, which it returns, and --views. `files` must outlive `command`.

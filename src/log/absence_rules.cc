@@ -4,6 +4,7 @@
 #include <set>
 
 #include "log/approval_rules.h"
+#include "log/controlled_inputs.h"
 
 namespace tercet {
 namespace {
@@ -28,14 +29,15 @@ std::vector<QueryRun> ListSubtractableRuns(const LogState& state, std::span<cons
                                            const std::string& owner, const std::string& other_owner) {
   std::vector<QueryRun> runs;
   if (batch.compares_table_parts)
-    std::ranges::copy_if(history, std::back_inserter(runs),
-                         [&](const QueryRun& run) { return HasEqualRecipientInputs(run, batch, query); });
+    std::ranges::copy_if(history, std::back_inserter(runs), [&](const QueryRun& run) {
+      return HasEqualControlledInputs(state, run, batch, query);
+    });
   const std::set<std::string> owners = state.ListOwners(batch, query);
   const auto parts = ListPrivateParts(state, batch, query);
   // New inputs of the recipient may have the contents of any earlier ones that have not run on `parts`.
   const auto has_run_on_parts = [&](const QueryRun& run) {
     return std::ranges::any_of(history, [&](const QueryRun& other) {
-      return HasEqualRecipientInputs(other, *run.batch->record, run.GetQuery()) &&
+      return HasEqualControlledInputs(state, other, *run.batch->record, run.GetQuery()) &&
              ListPrivateParts(state, *other.batch->record, other.GetQuery()) == parts;
     });
   };

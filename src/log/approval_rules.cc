@@ -3,9 +3,11 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/error.h"
 #include "log/absence_rules.h"
+#include "log/controlled_inputs.h"
 
 namespace tercet {
 namespace {
@@ -34,7 +36,7 @@ bool IsConsentUsed(const LogState& state, const BatchRecord& batch, const Approv
         continue;
       }
       const auto is_equivalent = [&](const QueryRun& earlier) {
-        return is_own ? HasEqualRecipientInputs(earlier, record, run->GetQuery())
+        return is_own ? HasEqualControlledInputs(state, earlier, record, run->GetQuery())
                       : has_owner(earlier) == has_owner(*run);
       };
       if (std::none_of(runs.begin(), run, is_equivalent)) return true;
@@ -54,7 +56,8 @@ class ApprovalCheck {
         approval_(approval),
         format_(entry_format.value_or(kRecordFormat)),
         is_logged_(entry_format.has_value()),
-        inputs_(SelectInputs(batch, query)) {}
+        inputs_(SelectInputs(batch, query)),
+        controllers_(ListControlledParts(batch, query, approval.owner)) {}
 
   Objection CheckRun(int64_t unix_time) const {
     if (approval_.IsExpiredAt(unix_time))
@@ -66,9 +69,8 @@ class ApprovalCheck {
     if (approval_.owner == batch_.recipient || format_ == 1) return std::nullopt;
     if (Objection objection = CheckAbsentOwners()) return objection;
     const std::vector<QueryRun> runs = state_.ListRuns(approval_, batch_, query_);
-    // The answer is one that the recipient already has.
-    if (std::ranges::any_of(runs, [&](const QueryRun& run) { return ListChanges(run, "").empty(); }))
-      return std::nullopt;
+    const auto has_same_answer = [&](const QueryRun& run) { return IsRepeatedBy(run, batch_, query_); };
+    if (std::ranges::any_of(runs, has_same_answer)) return std::nullopt;
     if (Objection objection = CheckSupersededVersions()) return objection;
     if (Objection objection = CheckRecipientInputs(runs)) return objection;
     return CheckFixedInputs();
@@ -174,73 +176,116 @@ class ApprovalCheck {
     return std::nullopt;
   }
 
-  // The arguments, absences and tables of `organization`, or of all if it is empty, in which `run` differs.
-  std::vector<std::string> ListChanges(const QueryRun& run, const std::string& organization) const {
-    std::vector<std::string> changes;
-    SnapshotVersions earlier = SelectRunInputs(run, query_, organization);
-    SnapshotVersions current = SelectInputs(batch_, query_, organization);
-    if (batch_.counts_absent_inputs) {
-      for (const auto& [table, parts] : earlier) current.try_emplace(table);
+  // Whether `query` in `batch` releases the rows that `run` does. A run of format 2 does not list a public
+  // table that only a recursion reads, although its batch fixes that table's version.
+  bool IsRepeatedBy(const QueryRun& run, const BatchRecord& batch, const BatchQuery& query) const {
+    const BatchRecord& earlier = *run.batch->record;
+    const auto has_equal_parts = [&](const std::string& table) {
+      const auto parts = earlier.versions.find(table);
+      if (batch.versions.at(table).empty())
+        return !batch.counts_absent_inputs || parts == earlier.versions.end() || parts->second.empty();
+      return parts != earlier.versions.end() && parts->second == batch.versions.at(table);
+    };
+    // The guard, or the rules of another policy, may have withheld rows from `run`.
+    const bool can_show_more =
+        (query.allows_detail && !run.GetQuery().allows_detail) ||
+        (earlier.policy_hash != batch.policy_hash && run.batch->log_index < approval_.first_index);
+    return run.GetQuery().arguments == query.arguments &&
+           run.GetQuery().absent_owners == query.absent_owners &&
+           std::ranges::all_of(query.tables, has_equal_parts) && (batch.format < 5 || !can_show_more);
+  }
+
+  // The arguments and controlled inputs in which `run` differs, each with its controller.
+  std::vector<std::pair<std::string, std::string>> ListChanges(const QueryRun& run) const {
+    std::vector<std::pair<std::string, std::string>> changes;
+    for (const auto& [table, controller] : ListChangedParts(state_, run, batch_, query_, approval_.owner)) {
+      if (batch_.counts_absent_inputs || controllers_.contains(table))
+        changes.emplace_back("another snapshot of " + table, controller);
     }
-    for (const auto& [table, parts] : current) {
-      if (earlier[table] != parts) changes.push_back("another snapshot of " + table);
-    }
-    if (run.GetQuery().arguments != query_.arguments) changes.emplace_back("other arguments");
-    if (run.GetQuery().absent_owners != query_.absent_owners && organization.empty())
-      changes.emplace_back("other owners");
+    if (run.GetQuery().arguments != query_.arguments)
+      changes.emplace_back("other arguments", batch_.recipient);
     return changes;
   }
 
+  uint64_t GetControlledVersion(const std::string& table) const {
+    return batch_.versions.at(table).at(controllers_.at(table));
+  }
+
+  // Whether the owner could see the snapshot when it approved.
+  bool IsKnown(uint64_t version) const {
+    const std::map<uint64_t, LoggedSnapshot>& snapshots = state_.GetSnapshots();
+    return snapshots.at(batch_.format >= 5 ? snapshots.at(version).content_version : version).log_index <=
+           approval_.base_index;
+  }
+
+  bool PrecedesApproval(const QueryRun& run) const { return run.batch->log_index <= approval_.base_index; }
+
   // An approval is consent to one more answer if the owner could see every earlier run, and the new inputs.
   bool IsApprovedSince(const QueryRun& run) const {
-    const auto is_known = [&](const auto& table) {
-      return state_.GetSnapshots().at(table.second.at(batch_.recipient)).log_index <= approval_.base_index;
-    };
-    return run.batch->log_index <= approval_.base_index &&
-           std::ranges::all_of(SelectInputs(batch_, query_, batch_.recipient), is_known) &&
+    const auto is_known = [&](const std::string& table) { return IsKnown(GetControlledVersion(table)); };
+    return PrecedesApproval(run) && std::ranges::all_of(std::views::keys(controllers_), is_known) &&
            (format_ < 3 ||
             (approval_.query.consents_to_changed_inputs && !IsConsentUsed(state_, batch_, approval_)));
   }
 
   Objection CheckRecipientInputs(const std::vector<QueryRun>& runs) const {
-    const auto has_equal_inputs = [&](const QueryRun& run) {
-      return ListChanges(run, batch_.recipient).empty();
-    };
+    const auto has_equal_inputs = [&](const QueryRun& run) { return ListChanges(run).empty(); };
     if (runs.empty() || approval_.terms.allows_changed_inputs ||
         std::ranges::any_of(runs, has_equal_inputs) || IsFirstStaleRun(runs) ||
         IsApprovedSince(runs.back())) {
       return std::nullopt;
     }
+    const auto changes = ListChanges(runs.back());
     return fmt::format(
         "for a second answer on the same snapshots: batch {} ran it with {}, which {} controls; each must "
-        "add "
-        "new snapshots, or consent by running `tercet approve` again",
-        runs.back().batch->record->batch_id, fmt::join(ListChanges(runs.back(), batch_.recipient), " and "),
-        batch_.recipient);
+        "add new snapshots, or consent by running `tercet approve` again",
+        runs.back().batch->record->batch_id, fmt::join(std::views::keys(changes), " and "),
+        changes.front().second);
   }
 
-  // The owner's new snapshots may have the same rows, so they do not hide the effect of the recipient's
-  // change.
-  Objection CheckFixedInputs() const {
-    const std::optional<QueryRun> run = format_ < 4 ? std::nullopt : state_.FindLatestRun(approval_);
-    if (!run) return std::nullopt;
-    const auto is_known = [&](uint64_t version) {
-      return state_.GetSnapshots().at(version).log_index <= approval_.base_index;
+  // A repetition is always permitted, so it must not make an earlier input the current one again.
+  bool IsNewAnswer(const QueryRun& run) const {
+    const BatchRecord& batch = *run.batch->record;
+    return std::ranges::none_of(
+        state_.ListRuns(approval_, batch, run.GetQuery()), [&](const QueryRun& other) {
+          return other.batch->log_index < run.batch->log_index && IsRepeatedBy(other, batch, run.GetQuery());
+        });
+  }
+
+  // Whether the approval covers the step from the snapshot of `table` that `latest_run` read to this batch's.
+  // It covers one such step, to a snapshot that the owner could see.
+  bool CoversChange(const QueryRun& latest_run, const std::string& table) const {
+    const uint64_t version = GetControlledVersion(table);
+    if (!IsKnown(version)) return false;
+    if (PrecedesApproval(latest_run)) return true;
+    if (batch_.format < 5)
+      return std::ranges::none_of(state_.ListSuccessors(version, format_),
+                                  [&](uint64_t successor) { return IsKnown(successor); });
+    const std::optional<QueryRun> earlier_run = state_.FindLatestRun(
+        approval_, [&](const QueryRun& run) { return PrecedesApproval(run) && IsNewAnswer(run); });
+    const auto has_changed_table = [&](const QueryRun& run) {
+      return !PrecedesApproval(run) &&
+             !HasEqualRows(state_, *run.batch->record, *earlier_run->batch->record, table,
+                           controllers_.at(table)) &&
+             IsNewAnswer(run);
     };
-    for (const auto& [table, parts] : SelectInputs(batch_, query_, batch_.recipient)) {
-      const uint64_t version = parts.at(batch_.recipient);
-      if (AllowsChanges(approval_, table) ||
-          FindVersion(run->batch->record->versions, table, batch_.recipient) == version)
-        continue;
-      // An approval covers the snapshot that was the latest, and any other that it knew for its first answer.
-      if (is_known(version) && (run->batch->log_index <= approval_.base_index ||
-                                std::ranges::none_of(state_.ListSuccessors(version, format_), is_known)))
+    return earlier_run && !state_.FindLatestRun(approval_, has_changed_table);
+  }
+
+  // The owner's new snapshots may have the same rows, so they do not hide the effect of a controlled change.
+  Objection CheckFixedInputs() const {
+    if (format_ < 4) return std::nullopt;
+    for (const auto& [table, controller] : controllers_) {
+      if (AllowsChanges(approval_, table)) continue;
+      const std::optional<QueryRun> run = state_.FindLatestRun(
+          approval_, [&](const QueryRun& candidate) { return batch_.format < 5 || IsNewAnswer(candidate); });
+      if (!run || HasEqualRows(state_, batch_, *run->batch->record, table, controller) ||
+          CoversChange(*run, table))
         continue;
       return fmt::format(
           "for another snapshot of {0} than in batch {1}, since {2} controls that table; each must run "
-          "`tercet "
-          "approve` again, with `--allow-changing {0}` if it changes regularly",
-          table, run->batch->record->batch_id, batch_.recipient);
+          "`tercet approve` again, with `--allow-changing {0}` if it changes regularly",
+          table, run->batch->record->batch_id, controller);
     }
     return std::nullopt;
   }
@@ -252,6 +297,7 @@ class ApprovalCheck {
   const int format_;
   const bool is_logged_;
   const SnapshotVersions inputs_;
+  const std::map<std::string, std::string> controllers_;  // by table
 };
 
 // An owner consents to answers both with and without its data by approving after the first, or beforehand
@@ -296,19 +342,6 @@ SnapshotVersions SelectInputs(const BatchRecord& batch, const BatchQuery& query,
     }
   }
   return inputs;
-}
-
-SnapshotVersions SelectRunInputs(const QueryRun& run, const BatchQuery& query,
-                                 const std::string& organization) {
-  const BatchRecord& batch = *run.batch->record;
-  BatchQuery reader{.tables = query.tables};
-  std::erase_if(reader.tables, [&](const std::string& table) { return !batch.versions.contains(table); });
-  return SelectInputs(batch, reader, organization);
-}
-
-bool HasEqualRecipientInputs(const QueryRun& run, const BatchRecord& batch, const BatchQuery& query) {
-  return run.GetQuery().arguments == query.arguments &&
-         SelectRunInputs(run, query, batch.recipient) == SelectInputs(batch, query, batch.recipient);
 }
 
 bool AllowsDetail(const Approval& approval) {

@@ -15,21 +15,12 @@ namespace tercet {
 SnapshotVersions SelectInputs(const BatchRecord& batch, const BatchQuery& query,
                               const std::string& organization = "");
 
-// The snapshots of the tables of `query` in the batch of `run`. A run of format 2 does not list a public
-// table that only a recursion reads, although its batch fixes that table's version.
-SnapshotVersions SelectRunInputs(const QueryRun& run, const BatchQuery& query,
-                                 const std::string& organization);
-
-// Whether `run` has the arguments of `query`, and reads the recipient's snapshots that `query` does in
-// `batch`.
-bool HasEqualRecipientInputs(const QueryRun& run, const BatchRecord& batch, const BatchQuery& query);
-
 // Whether a run under `approval` may show values of single rows. The recipient needs no term for its own.
 bool AllowsDetail(const Approval& approval);
 // Whether each owner of a table that `query` reads has such an approval.
 bool AllOwnersAllowDetail(const LogState& state, const BatchRecord& batch, const BatchQuery& query);
 
-// Whether `approval` lets the recipient replace its snapshot of `table` from one delivery to the next.
+// Whether `approval` lets the controller of `table` replace its snapshot from one delivery to the next.
 bool AllowsChanges(const Approval& approval, const std::string& table);
 
 // For each owner of a table that `query` reads whose approval does not cover it in `batch` at `unix_time`:

@@ -67,7 +67,10 @@ void Approvals::StoreApproval(const LogEntry& entry, const ApprovalRecord& recor
   Approval& approval = decision.approvals[record.policy_hash];
   bool is_continued = approval.first_index != 0 && !approval.IsExpiredAt(entry.unix_time);
   if (format >= 3) is_continued &= !approval.is_replaced && !approval.is_ended && !PinsOwnSnapshots(approval);
-  for (auto& [policy_hash, earlier] : decision.approvals) earlier.is_replaced = true;
+  for (auto& [policy_hash, earlier] : decision.approvals) {
+    earlier.is_replaced = true;
+    query.file_ids.insert(earlier.query.file_ids.begin(), earlier.query.file_ids.end());
+  }
   approval = {.owner = owner,
               .recipient = record.recipient,
               .policy_hash = record.policy_hash,
@@ -122,8 +125,9 @@ void Approvals::ApplyRecord(const LogEntry& entry, const ApprovalRecord& record,
     const auto decision = decisions_.find({owner, sql_hash, record.recipient});
     if (decision != decisions_.end() && decision->second.approvals.empty() && decision->second.order >= order)
       throw UserError(DescribeConcurrentRevocation(query));
-    for (const std::string& name :
-         {sql_hash, query.query_id, query.query_id.substr(0, kQueryIdPrefixLength)}) {
+    std::set<std::string> names = query.file_ids;
+    names.insert({sql_hash, query.query_id, query.query_id.substr(0, kQueryIdPrefixLength)});
+    for (const std::string& name : names) {
       if (HasLaterDecision({owner, name, record.recipient}, order))
         throw UserError(
             fmt::format("a command that started later has decided on {}, so this one approves nothing; see "
@@ -138,27 +142,42 @@ void Approvals::ApplyRecord(const LogEntry& entry, const ApprovalRecord& record,
   }
 }
 
+std::set<std::string> Approvals::ListRevokedNames(const std::string& owner,
+                                                  const RevocationRecord& record) const {
+  std::set<std::string> names(record.sql_hashes.begin(), record.sql_hashes.end());
+  auto approved_texts = GroupApprovedTexts(owner, record.recipient);
+  for (const std::string& query_id : record.sql_hashes) {
+    if (query_id.size() < kQueryIdPrefixLength && !approved_texts.contains(query_id)) continue;
+    for (auto texts = approved_texts.lower_bound(query_id);
+         texts != approved_texts.end() && texts->first.starts_with(query_id); ++texts) {
+      for (const auto& [sql_hash, query] : texts->second) names.insert(sql_hash);
+    }
+  }
+  for (const Approval* approval : ListApprovals("")) {
+    if (approval->owner == owner && approval->recipient == record.recipient &&
+        std::ranges::find_first_of(record.sql_hashes, approval->query.file_ids) != record.sql_hashes.end())
+      names.insert(approval->query.sql_hash);
+  }
+  return names;
+}
+
+void Approvals::CheckRevocationOrder(const std::string& owner, const RevocationRecord& record) const {
+  for (const std::string& name : ListRevokedNames(owner, record)) {
+    if (HasLaterDecision({owner, name, record.recipient}, {record.start_nanoseconds, record.base_index}) &&
+        HasApproval(owner, name, record.recipient))
+      throw UserError(
+          "a command that started later has approved one of the queries, so this one revokes nothing; see "
+          "`tercet approvals`");
+  }
+}
+
 void Approvals::ApplyRecord(const LogEntry& entry, const RevocationRecord& record, int format) {
   const std::string& owner = entry.statement.author;
   const CommandOrder order{record.start_nanoseconds, record.base_index};
-  std::set<std::string> names(record.sql_hashes.begin(), record.sql_hashes.end());
-  if (format >= 3) {
-    auto approved_texts = GroupApprovedTexts(owner, record.recipient);
-    for (const std::string& query_id : record.sql_hashes) {
-      if (query_id.size() < kQueryIdPrefixLength && !approved_texts.contains(query_id)) continue;
-      for (auto texts = approved_texts.lower_bound(query_id);
-           texts != approved_texts.end() && texts->first.starts_with(query_id); ++texts) {
-        for (const auto& [sql_hash, query] : texts->second) names.insert(sql_hash);
-      }
-    }
-    for (const std::string& name : names) {
-      if (!record.is_deposit && HasLaterDecision({owner, name, record.recipient}, order) &&
-          HasApproval(owner, name, record.recipient))
-        throw UserError(
-            "a command that started later has approved one of the queries, so this one revokes nothing; see "
-            "`tercet approvals`");
-    }
-  }
+  if (format >= 3 && !record.is_deposit) CheckRevocationOrder(owner, record);
+  const std::set<std::string> names = format >= 3
+                                          ? ListRevokedNames(owner, record)
+                                          : std::set(record.sql_hashes.begin(), record.sql_hashes.end());
   for (const std::string& name : names) {
     if (HasLaterDecision({owner, name, record.recipient}, order)) continue;
     if (HasApproval(owner, name, record.recipient)) withdrawals_.emplace(owner, order);

@@ -44,6 +44,8 @@ class Approvals {
   // Skips an approval that has been revoked or replaced. A copy is no new decision, so it is no consent
   // either.
   void ApplyRecord(const LogEntry& entry, const CarryOverRecord& record);
+  // Throws UserError if an approval that `record` names outranks it.
+  void CheckRevocationOrder(const std::string& owner, const RevocationRecord& record) const;
 
   const Approval* FindApproval(const std::string& owner, const std::string& sql_hash,
                                const std::string& recipient, const std::string& policy_hash,
@@ -73,6 +75,8 @@ class Approvals {
 
   void ApplyFormat2Record(const LogEntry& entry, const ApprovalRecord& record);
   void StoreApproval(const LogEntry& entry, const ApprovalRecord& record, ApprovedQuery query, int format);
+  // The hashes and IDs that `record` lists, and the hashes of the approved texts that they stand for.
+  std::set<std::string> ListRevokedNames(const std::string& owner, const RevocationRecord& record) const;
   bool HasLaterDecision(const Key& key, const CommandOrder& order) const;
   // The approved texts of `owner` for `recipient`, by each of their IDs, then by hash.
   std::map<std::string, std::map<std::string, ApprovedQuery>> GroupApprovedTexts(

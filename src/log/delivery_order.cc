@@ -51,6 +51,15 @@ std::optional<uint64_t> DeliveryOrder::FindVersionForDate(const std::string& bus
   return undated_version;
 }
 
+std::optional<std::string> DeliveryOrder::FindPrunedDate(const std::string& business_date) const {
+  for (const auto& [sort_date, version] : std::views::reverse(positions_)) {
+    const Delivery& delivery = deliveries_.at(version);
+    if (!delivery.business_date.empty() && delivery.business_date <= business_date)
+      return delivery.is_pruned ? std::optional(delivery.business_date) : std::nullopt;
+  }
+  return std::nullopt;
+}
+
 std::optional<uint64_t> DeliveryOrder::FindPredecessor(const std::string& business_date) const {
   auto successor = positions_.upper_bound({business_date, UINT64_MAX});
   while (successor != positions_.begin() && deliveries_.at(std::prev(successor)->second).is_skipped_for_dates)

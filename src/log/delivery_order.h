@@ -32,6 +32,8 @@ class DeliveryOrder {
   // The last delivery for `business_date` or an earlier date; std::nullopt if that one is pruned. If there is
   // no such delivery, the last snapshot without a date.
   std::optional<uint64_t> FindVersionForDate(const std::string& business_date) const;
+  // The date of the last delivery for `business_date` or an earlier date, if that one is pruned.
+  std::optional<std::string> FindPrunedDate(const std::string& business_date) const;
   // The snapshot that a new one for `business_date` would follow; std::nullopt if that one is pruned.
   std::optional<uint64_t> FindPredecessor(const std::string& business_date) const;
   // Its business date or, if it has none, the latest one that it follows. `version` must not be retracted.

@@ -300,13 +300,14 @@ std::vector<QueryRun> LogState::ListRuns(const Approval& approval, const BatchRe
   return runs;
 }
 
-std::optional<QueryRun> LogState::FindLatestRun(const Approval& approval) const {
+std::optional<QueryRun> LogState::FindLatestRun(
+    const Approval& approval, const std::function<bool(const QueryRun&)>& is_selected) const {
   std::vector<QueryRun> latest_runs;
   for (const std::string& query_id : approval.query.ListIds()) {
     const auto runs = runs_by_owner_.find({{query_id, approval.recipient}, approval.owner});
     if (runs == runs_by_owner_.end()) continue;
     const auto run = std::find_if(runs->second.rbegin(), runs->second.rend(), [&](const QueryRun& candidate) {
-      return CountsAsAnswer(*this, *candidate.batch, candidate.query);
+      return CountsAsAnswer(*this, *candidate.batch, candidate.query) && is_selected(candidate);
     });
     if (run != runs->second.rend()) MergeRuns(*this, {*run}, latest_runs);
   }

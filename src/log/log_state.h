@@ -6,6 +6,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -32,6 +33,8 @@ struct LoggedSnapshot {
   std::string list_id;     // names its segment list at the owner: the snapshot ID, until a compaction
   std::set<std::string> policy_hashes;  // under which it was validated, or to which it was carried over
   int format = 0;                       // of the log when the snapshot was added
+  // Of a public snapshot: the first version of its table part with the same rows. Otherwise its own version.
+  uint64_t content_version = 0;
 };
 
 // A query's one outcome (I12), or kPending.
@@ -139,6 +142,9 @@ class LogState {
   // Throws UserError unless each version exists, is not dropped, and has its table, owner and policy.
   void CheckVersions(const SnapshotVersions& versions, const std::string& policy_hash) const;
 
+  // The date of the last delivery for `business_date` or an earlier date, if that delivery has been pruned.
+  std::optional<std::string> FindPrunedDate(const std::string& table, const std::string& owner,
+                                            const std::string& business_date) const;
   // Requires that the table part has had a snapshot.
   const DeliveryOrder& GetDeliveryOrder(const std::string& table, const std::string& owner) const {
     return delivery_orders_.at({table, owner});
@@ -152,8 +158,9 @@ class LogState {
   // same snapshots of the approving owner as `query` does in `batch`. In the order of acceptance.
   std::vector<QueryRun> ListRuns(const Approval& approval, const BatchRecord& batch,
                                  const BatchQuery& query) const;
-  // The last of them on any snapshots of that owner.
-  std::optional<QueryRun> FindLatestRun(const Approval& approval) const;
+  // The last of them, on any snapshots of that owner, that passes `is_selected`.
+  std::optional<QueryRun> FindLatestRun(const Approval& approval,
+                                        const std::function<bool(const QueryRun&)>& is_selected) const;
   // ListRuns for all inputs of all owners.
   RunHistories ListRunHistories(const ApprovedQuery& query, const std::string& recipient) const;
   // The seed that the next batch should use; std::nullopt if its submitter should draw one.
@@ -239,6 +246,7 @@ class LogState {
   std::set<SnapshotKey> dropped_snapshots_;
   std::map<PartKey, std::set<uint64_t>> live_versions_;
   std::map<PartKey, DeliveryOrder> delivery_orders_;
+  std::map<std::pair<PartKey, std::string>, uint64_t> content_versions_;  // by the hash of public rows
   std::set<std::string> later_format_policy_hashes_;  // that entries after format 1 have used
   // By version: the index of the last entry that may have given a retention rule a reason to keep it.
   std::map<uint64_t, uint64_t> retention_indexes_;

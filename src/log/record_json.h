@@ -37,7 +37,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ApprovalTerms, expiry_time, allo
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ApprovedQuery, name, sql_hash, required_versions, query_id,
                                                 sql, query_template, earlier_ids, pinned_inputs,
                                                 consents_to_changed_inputs, consents_to_absence,
-                                                reads_hidden_rows, feedback_recipients)
+                                                reads_hidden_rows, feedback_recipients, file_ids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ApprovalRecord, policy_hash, recipient, queries, base_index,
                                                 terms, start_nanoseconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RevocationRecord, recipient, sql_hashes, base_index,
@@ -52,11 +52,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BatchRecord, batch_id, request_h
                                                 partition_divisor, size_index, disk_percent, rerun_of,
                                                 rerun_queries, is_partitioned, unaffected_queries,
                                                 index_builders, counts_absent_inputs, has_replaced_party,
-                                                compares_table_parts, omitted_owners, stale_parts)
+                                                compares_table_parts, omitted_owners, stale_parts, build_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BatchAliasRecord, batch_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PublishedSize, statistic_id, tables, bound)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SizeRecord, versions, sizes, base_index, policy_hash)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplanRecord, batch_id, plan_hash, is_partitioned, index_builders)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReplanRecord, batch_id, plan_hash, is_partitioned,
+                                                index_builders, build_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoredOutput, query, attempt_id, rounds,
                                                 feedback_partition_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputRecord, batch_id, outputs)

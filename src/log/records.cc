@@ -73,8 +73,9 @@ Record ParseRecord(std::string_view text, int* format) {
     }
     if (format != nullptr) *format = version;
     Record record = ParseBody(document.at("type"), document.at("body"));
-    if (auto* batch = std::get_if<BatchRecord>(&record); batch != nullptr && version < 4) {
-      for (BatchQuery& query : batch->queries) query.allows_detail = true;
+    if (auto* batch = std::get_if<BatchRecord>(&record); batch != nullptr) {
+      batch->format = version;
+      for (BatchQuery& query : batch->queries) query.allows_detail |= version < 4;
     }
     return record;
   } catch (const nlohmann::json::exception& error) {

@@ -105,6 +105,8 @@ struct ApprovedQuery {
   bool reads_hidden_rows = true;
   // Of a feedback report. An owner that joins later gets no part under this approval.
   std::set<std::string> feedback_recipients;
+  // The IDs of the files whose views and macros were expanded to this text. A revocation may list them.
+  std::set<std::string> file_ids;
 
   std::set<std::string> ListIds() const;  // `query_id` and `earlier_ids`
 };
@@ -140,7 +142,7 @@ struct ApprovalRecord {
 // Withdraws the author's approvals under every policy.
 struct RevocationRecord {
   std::string recipient;
-  std::vector<std::string> sql_hashes;  // or query IDs, which stand for all of their texts
+  std::vector<std::string> sql_hashes;  // or query or file IDs, which stand for all of their texts
   uint64_t base_index = 0;
   int64_t start_nanoseconds = 0;  // with base_index, a CommandOrder
   // It was confirmed before it was logged (log/deposits.h), so a later approval overrides only its own
@@ -208,6 +210,8 @@ struct BatchRecord {
   // organization checks the rule before it runs the batch.
   std::set<std::string> omitted_owners;  // a subset of `absent_owners`
   TableParts stale_parts;                // whose versions are too old for `business_date`
+  std::string build_id;                  // of the program that compiled `plan_hash`; empty before format 5
+  int format = kRecordFormat;            // of the record, which selects the rules on changed inputs
 
   // The owners of the stale parts that `query` reads.
   std::set<std::string> ListStaleOwners(const BatchQuery& query) const;
@@ -220,6 +224,7 @@ struct ReplanRecord {
   std::string plan_hash;
   bool is_partitioned = false;
   std::set<std::string> index_builders;
+  std::string build_id;
 };
 
 // The author has repeated another organization's batch, which is from now on the author's batch of that ID.

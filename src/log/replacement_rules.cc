@@ -30,6 +30,7 @@ void LogState::ApplyRecord(const LogEntry& entry, const ReplanRecord& record) {
   BatchRecord replanned = *batch.record;
   replanned.has_replaced_party = true;
   replanned.plan_hash = record.plan_hash;
+  replanned.build_id = record.build_id;
   replanned.index_builders = record.index_builders;
   // An earlier output that needed no receipt needs none now.
   for (const size_t query : batch.ListQueries(QueryOutcome::Kind::kCommitted))

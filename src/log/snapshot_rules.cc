@@ -5,12 +5,26 @@
 #include <ctime>
 #include <ranges>
 
+#include "catalog/serialization.h"
+#include "common/crypto.h"
 #include "common/error.h"
 #include "log/approval_rules.h"
 #include "log/log_state.h"
 #include "log/reruns.h"
 
 namespace tercet {
+namespace {
+
+// Equal hashes imply equal rows. A small table's rows are logged in sorted order, and a large one's segments
+// are named by their hashes.
+std::string HashPublicRows(const SnapshotRecord& snapshot) {
+  if (snapshot.public_rows) return ComputeSha256(nlohmann::json(*snapshot.public_rows).dump());
+  const std::string& text = snapshot.public_segments.value().segment_list;
+  const nlohmann::json list = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
+  return ComputeSha256(list.contains("buckets") ? list.at("buckets").dump() : text);
+}
+
+}  // namespace
 
 void LogState::ApplyRecord(const LogEntry& entry, SnapshotRecord record) {
   DeliveryRecord delivery;
@@ -48,6 +62,11 @@ void LogState::ApplyRecord(const LogEntry& entry, DeliveryRecord record) {
     RecordPolicyUse(snapshot.policy_hash);
     live_versions_[{snapshot.table, owner}].insert(version);
     delivery_orders_[{snapshot.table, owner}].AddSnapshot(version, snapshot.business_date);
+    const uint64_t content_version =
+        snapshot.IsPublic()
+            ? content_versions_.try_emplace({{snapshot.table, owner}, HashPublicRows(snapshot)}, version)
+                  .first->second
+            : version;
     const auto shared_record = std::make_shared<const SnapshotRecord>(std::move(snapshot));
     snapshots_[version] = {.owner = owner,
                            .unix_time = entry.unix_time,
@@ -55,7 +74,8 @@ void LogState::ApplyRecord(const LogEntry& entry, DeliveryRecord record) {
                            .log_index = entry.position.index,
                            .list_id = shared_record->snapshot_id,
                            .policy_hashes = {shared_record->policy_hash},
-                           .format = format_};
+                           .format = format_,
+                           .content_version = content_version};
   }
 }
 
@@ -194,6 +214,12 @@ SnapshotVersions LogState::GetLatestVersions(const std::string& policy_hash,
       latest[part.first][part.second] = *version;
   }
   return latest;
+}
+
+std::optional<std::string> LogState::FindPrunedDate(const std::string& table, const std::string& owner,
+                                                    const std::string& business_date) const {
+  const auto order = delivery_orders_.find({table, owner});
+  return order == delivery_orders_.end() ? std::nullopt : order->second.FindPrunedDate(business_date);
 }
 
 std::vector<uint64_t> LogState::ListSuccessors(uint64_t version, int format) const {

@@ -136,7 +136,7 @@ TEST_F(PublishedSizeTest, BoundStaysUntilExceededAndEndsWithApproval) {
   EXPECT_EQ(FetchCsv(office, "second", "large"), "ids\n70001\n");
   AddSales(11);
   EXPECT_EQ(ListBounds(), std::multiset<uint64_t>{81'920});
-  deployment_.GetClient("north").Revoke({kLargeSales}, "");
+  deployment_.GetClient("north").Revoke({.queries = {kLargeSales}});
   AddSales(12);
   EXPECT_TRUE(ListBounds().empty());
 }

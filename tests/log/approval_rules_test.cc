@@ -39,7 +39,7 @@ class ApprovalRulesTest : public testing::Test {
     SnapshotRecord record{std::to_string(state_.GetIndex()), "policy", table};
     record.base_index = state_.GetIndex();
     record.business_date = date;
-    if (table == "rates") record.public_rows.emplace();
+    if (table == "rates") record.public_rows = {{record.snapshot_id}};  // other rows each time
     ApplyRecord(owner, record);
     return state_.GetSnapshots().rbegin()->first;
   }

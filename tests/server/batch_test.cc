@@ -89,7 +89,8 @@ TEST_F(BatchTest, AnApprovalEndsWithItsRevocationOrItsPinnedInputs) {
     return office_.Submit({batch_id, {kCountQuery}}).queries.at(0).error;
   };
   deployment_.ApproveAtAllOwners({kCountQuery});
-  EXPECT_THAT(west.Revoke({kCountQuery, kTotalQuery}, ""), testing::ElementsAre("total"));
+  EXPECT_THAT(west.Revoke({.queries = {kCountQuery, kTotalQuery}}).unapproved_names,
+              testing::ElementsAre("total"));
   const ApprovalReport report = west.Approve({.queries = {kCountQuery}, .is_dry_run = true}).at(0);
   EXPECT_TRUE(report.is_required);
   EXPECT_THAT(report.disclosures, Not(testing::IsEmpty()));
@@ -157,7 +158,7 @@ TEST_F(BatchTest, ACancellationThatRacesTheReleaseGivesOneOutcome) {
 TEST_F(BatchTest, ChecksRolesAndRequests) {
   Client analyst(deployment_.GetUserConfigPath("west", Role::kAnalyst));
   EXPECT_THROW(analyst.Approve({{kTotalQuery}}), UserError);
-  EXPECT_THROW(analyst.Revoke({kTotalQuery}, ""), UserError);
+  EXPECT_THROW(analyst.Revoke({.queries = {kTotalQuery}}), UserError);
   EXPECT_THROW(analyst.AddSnapshot({"sales"}), UserError);
   EXPECT_THROW(analyst.DropSnapshot(analyst.ListSnapshots().back().version), UserError);
   EXPECT_THROW(analyst.Audit(), UserError);

@@ -1,6 +1,7 @@
 // Each organization checks for itself: who is calling, and whether a batch matches its own policy and plan.
 #include <gmock/gmock.h>
 
+#include "common/build_id.h"
 #include "common/crypto.h"
 #include "server/api/user_protocol.h"
 #include "server/api/worker_protocol.h"
@@ -47,6 +48,7 @@ class EnforcementTest : public testing::Test {
     batch.queries = {{kTotalQuery.name, kTotalQuery.sql, {}, tables}};
     batch.queries[0].allows_detail = true;
     batch.plan_hash = CompileBatch(office_.GetCatalog(), {kTotalQuery}, {.recipient = "auditor"}).hash;
+    batch.build_id = GetBuildId();
     return batch;
   }
 
@@ -77,6 +79,36 @@ TEST_F(EnforcementTest, NothingLeavesForABatchThatContradictsTheOwnersView) {
   EXPECT_THAT(deployment_.ListDataMessages(), testing::IsEmpty());
 
   EXPECT_EQ(RunProposedBatch(MakeBatch("valid", {"regions", "sales"})), std::nullopt);
+}
+
+TEST_F(EnforcementTest, ABatchThatAnotherBuildPlannedRunsWithANewPlan) {
+  deployment_.ApproveAtAllOwners({kTotalQuery}, "auditor");
+  BatchRecord batch = MakeBatch("before-upgrade", {"regions", "sales"});
+  batch.build_id = TERCET_VERSION "+000000000000";
+  batch.plan_hash = ComputeSha256Hex("another plan");
+  EXPECT_EQ(RunProposedBatch(batch), std::nullopt);
+}
+
+// As after a takeover by a coordinator whose clock is behind.
+TEST_F(EnforcementTest, ADepositThatAnApprovalOutranksIsNotConfirmed) {
+  deployment_.ApproveAtAllOwners({kTotalQuery});
+  deployment_.StopNode("office/coordinator");
+  const std::unique_ptr<Transport> caller = MakeCaller("west", Role::kOwner);
+  const auto get_outcome = [&]() -> std::string {
+    try {
+      const RevocationRequest request{.queries = {kTotalQuery}, .order = {.start_nanoseconds = 1}};
+      CallMethod(*caller, GetEndpoint("west/coordinator"), kRevoke, request,
+                 {.timeout = std::chrono::seconds(30)});
+      return "revoked";
+    } catch (const UserError& error) {
+      return error.what();
+    } catch (const EnvironmentError&) {
+      return "";
+    }
+  };
+  std::string outcome;
+  ASSERT_TRUE(WaitUntil([&] { return !(outcome = get_outcome()).empty(); }));
+  EXPECT_THAT(outcome, HasSubstr("this one revokes nothing"));
 }
 
 TEST_F(EnforcementTest, AnOwnerWithAnotherPolicySendsNothingUntilItAgrees) {

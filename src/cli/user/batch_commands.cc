@@ -18,6 +18,8 @@
 namespace tercet {
 namespace {
 
+using Clock = std::chrono::steady_clock;
+
 // `status` should name the cause of an outage rather than wait it out.
 constexpr int kStatusTimeoutSeconds = 5;
 
@@ -51,10 +53,9 @@ bool HasUnansweredQuery(const BatchStatus& status) {
 }
 
 // Returns at `deadline` too: the submission then names what is missing.
-void WaitForDeliveries(Client& client, const BatchRequest& request,
-                       std::chrono::steady_clock::time_point deadline) {
+void WaitForDeliveries(Client& client, const BatchRequest& request, Clock::time_point deadline) {
   std::set<std::string> reported_inputs;
-  while (std::chrono::steady_clock::now() < deadline) {
+  while (Clock::now() < deadline) {
     std::vector<std::string> missing_inputs;
     try {
       missing_inputs = client.ListMissingInputs(request);
@@ -66,19 +67,23 @@ void WaitForDeliveries(Client& client, const BatchRequest& request,
       if (reported_inputs.insert(input).second)
         std::cerr << "waiting for " << EscapeControlCharacters(input) << '\n';
     }
-    std::this_thread::sleep_until(
-        std::min(deadline, std::chrono::steady_clock::now() + kDeliveryPollInterval));
+    std::this_thread::sleep_until(std::min(deadline, Clock::now() + kDeliveryPollInterval));
   }
 }
 
-// With a business date, an unavailable coordinator is awaited until `deadline`, as a delivery is.
-Definitions WaitForDefinitions(Client& client, const BatchOptions& options,
-                               std::chrono::steady_clock::time_point deadline) {
+Clock::time_point GetDeadline(const BatchOptions& options) {
+  return Clock::now() + std::chrono::seconds(options.business_date.empty() ? 0 : options.deadline_seconds);
+}
+
+// With a business date, an unavailable coordinator or computing party is awaited until `deadline`, as a
+// delivery is. `request` must be idempotent.
+template <typename Request>
+auto RetryUntilDeadline(Clock::time_point deadline, const Request& request) {
   for (std::string reported_cause;; std::this_thread::sleep_for(kDeliveryPollInterval)) {
     try {
-      return client.ListDefinitions(options.recipient);
+      return request();
     } catch (const EnvironmentError& error) {
-      if (options.business_date.empty() || std::chrono::steady_clock::now() >= deadline) throw;
+      if (Clock::now() >= deadline) throw;
       if (std::exchange(reported_cause, error.what()) != error.what())
         std::cerr << fmt::format("waiting for the coordinator ({})\n",
                                  EscapeControlCharacters(reported_cause));
@@ -86,30 +91,35 @@ Definitions WaitForDefinitions(Client& client, const BatchOptions& options,
   }
 }
 
-BatchStatus SubmitBatch(Client& client, const BatchOptions& options, const std::string& batch_id) {
-  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(options.deadline_seconds);
+BatchStatus SubmitBatch(Client& client, const BatchOptions& options, const std::string& batch_id,
+                        Clock::time_point deadline) {
+  const auto list_definitions = [&] {
+    return RetryUntilDeadline(deadline, [&] { return client.ListDefinitions(options.recipient); });
+  };
   const BatchRequest request{
       batch_id,
-      options.files.LoadQueries([&] { return WaitForDefinitions(client, options, deadline); }),
+      options.files.LoadQueries(list_definitions),
       options.recipient,
-      ResolveVersions(client, options.versions),
+      RetryUntilDeadline(deadline, [&] { return ResolveVersions(client, options.versions); }),
       options.arguments,
       options.business_date,
       options.absent_owners};
-  if (request.business_date.empty()) return client.Submit(request);
-  while (true) {
-    WaitForDeliveries(client, request, deadline);
-    try {
-      return client.Submit(request);
-    } catch (const UserError&) {
-      // A new policy or a drop may have made a delivery missing again.
-      if (std::chrono::steady_clock::now() >= deadline || client.ListMissingInputs(request).empty()) throw;
+  return RetryUntilDeadline(deadline, [&] {
+    while (true) {
+      WaitForDeliveries(client, request, deadline);
+      try {
+        return client.Submit(request);
+      } catch (const UserError&) {
+        // A new policy or a drop may have made a delivery missing again.
+        if (Clock::now() >= deadline || client.ListMissingInputs(request).empty()) throw;
+      }
     }
-  }
+  });
 }
 
 void RunSubmit(const BatchOptions& options) {
-  const BatchStatus status = SubmitBatch(*options.client.MakeClient(), options, options.batch_id);
+  const BatchStatus status =
+      SubmitBatch(*options.client.MakeClient(), options, options.batch_id, GetDeadline(options));
   PrintStatus(status, options);
   if (std::ranges::count(status.queries, QueryState::kRefused, &QueryStatus::state) > 0)
     throw CLI::RuntimeError(kExitFailure);
@@ -153,9 +163,11 @@ bool HasOwnBatch(Client& client, const std::string& batch_id) {
 }
 
 BatchStatus SubmitOwnBatch(Client& client, const BatchOptions& options, const std::string& batch_id) {
-  const auto start_time = std::chrono::steady_clock::now();
+  const auto start_time = Clock::now();
+  const Clock::time_point deadline = GetDeadline(options);
   try {
-    const std::string recipient = client.ResolveRecipient(options.recipient);
+    const std::string recipient =
+        RetryUntilDeadline(deadline, [&] { return client.ResolveRecipient(options.recipient); });
     if (recipient != client.GetOrganization()) {
       throw UserError(
           fmt::format("only users of {} may fetch these answers; use `tercet submit` instead", recipient));
@@ -164,12 +176,15 @@ BatchStatus SubmitOwnBatch(Client& client, const BatchOptions& options, const st
     if (!HasOwnBatch(client, batch_id)) throw;
   }
   if (options.approves)
-    client.Approve(
-        {options.files.LoadQueriesToApprove([&] { return client.ListDefinitions(options.recipient); }),
-         options.recipient},
-        start_time);
+    RetryUntilDeadline(deadline, [&] {
+      return client.Approve({.queries = options.files.LoadQueriesToApprove(
+                                 [&] { return client.ListDefinitions(options.recipient); }),
+                             .recipient = options.recipient,
+                             .file_texts = options.files.ReadFileTexts()},
+                            start_time);
+    });
   std::cerr << fmt::format("submitting batch {}\n", batch_id);
-  return SubmitBatch(client, options, batch_id);
+  return SubmitBatch(client, options, batch_id, deadline);
 }
 
 void RunBatch(const BatchOptions& options) {

@@ -116,7 +116,8 @@ void RunApprove(const ReviewOptions& options) {
                                          : options.files.LoadQueriesToApprove(list_definitions),
                           .recipient = client->ResolveRecipient(options.recipient),
                           .is_dry_run = options.is_dry_run,
-                          .terms = options.terms};
+                          .terms = options.terms,
+                          .file_texts = options.files.ReadFileTexts()};
   const std::vector<ApprovalInfo> approvals = client->ListApprovals();
   for (const std::string& id : options.ids) {
     // A standing approval precedes a request, so an analyst's file cannot widen the permitted values.
@@ -146,18 +147,23 @@ void RunApprove(const ReviewOptions& options) {
 void RunRevoke(const ReviewOptions& options) {
   const auto start_time = std::chrono::steady_clock::now();
   const std::unique_ptr<Client> client = options.client.MakeClient();
-  const std::vector<QueryText> queries = options.files.LoadQueries(
+  const std::vector<QueryText> queries = options.files.LoadQueriesToRevoke(
       [&] { return client->ListDefinitions(options.recipient, /*allows_stale=*/true); });
-  const std::vector<std::string> unapproved_names =
-      client->Revoke(queries, options.recipient, options.ids, start_time);
+  const RevocationResult result =
+      client->Revoke({queries, options.recipient, options.ids, options.files.ReadFileTexts()}, start_time);
   std::vector<std::string> names = options.ids;
   for (const QueryText& query : queries) names.push_back(query.name);
   for (const std::string& name : names) {
-    const bool was_approved = std::ranges::count(unapproved_names, name) == 0;
-    std::cout << fmt::format("{}: {}\n", name,
-                             was_approved ? "revoked" : "this text has no approval for this recipient");
+    const bool was_approved = std::ranges::count(result.unapproved_names, name) == 0;
+    std::string outcome = was_approved ? "revoked" : "this text has no approval for this recipient";
+    if (result.remaining_ids.contains(name)) {
+      outcome += fmt::format(", but other texts of this report stay approved; run `tercet revoke --id {}`",
+                             fmt::join(result.remaining_ids.at(name), " --id "));
+    }
+    std::cout << fmt::format("{}: {}\n", name, outcome);
   }
-  if (!unapproved_names.empty()) throw CLI::RuntimeError(kExitFailure);
+  if (!result.unapproved_names.empty() || !result.remaining_ids.empty())
+    throw CLI::RuntimeError(kExitFailure);
 }
 
 void RunListApprovals(const ReviewOptions& options) {
@@ -244,7 +250,9 @@ void AddReviewCommands(CLI::App& app) {
   AddApproveCommand(app);
   AddReviewCommand(app, "revoke", "Withdraw this organization's approval of queries, or decline requests",
                    RunRevoke)
-      .first.footer("Batches that are already accepted still run. Exits with 1 if a query had no approval.");
+      .first.footer(
+          "Batches that are already accepted still run. Exits with 1 if a query had no approval, or if "
+          "another text of its name stays approved.");
   auto [command, options] = AddClientCommand(
       app, "approvals", "List this organization's approvals, and the queries that wait for one",
       RunListApprovals);

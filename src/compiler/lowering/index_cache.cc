@@ -6,6 +6,7 @@
 #include <ranges>
 #include <set>
 
+#include "common/build_id.h"
 #include "common/crypto.h"
 #include "compiler/disclosures.h"
 #include "plan/canonical_plan.h"
@@ -46,7 +47,7 @@ bool DependsOnFloatingPoint(const PlanPtr& key_list) {
 // Identifies the grouping by key of the concatenated rows of `layouts`, in any plan.
 CacheKey MakeIndexCacheKey(const Federation& federation, const BatchPlan& plan,
                            const std::vector<size_t>& layouts) {
-  std::string text = fmt::format("key index {} {} {} {}\n", TERCET_VERSION, kPartitioningVersion,
+  std::string text = fmt::format("key index {} {} {} {}\n", GetBuildId(), kPartitioningVersion,
                                  federation.policy_hash, plan.hash_seed);
   std::set<std::string> tables;
   for (const size_t index : layouts) {

@@ -85,6 +85,8 @@ struct ApprovalRequest {
   bool is_dry_run = false;                           // report the disclosures and log nothing
   ApprovalTerms terms;
   CommandOrder order;  // set by Client
+  std::map<std::string, std::string>
+      file_texts;  // by query name: its text before views and macros were expanded
 };
 
 struct SizeBoundInfo {
@@ -117,9 +119,25 @@ struct ApprovalInfo {
   std::vector<std::string> terms;
   std::string sql;                  // empty if the log does not have it
   std::set<std::string> query_ids;  // unabbreviated, with those that earlier releases gave to the query
+  std::set<std::string> file_ids;   // as in ApprovedQuery
 
   // Whether `prefix` is at least as long as `id`, and starts one of `query_ids`.
   bool HasId(const std::string& prefix) const;
+};
+
+struct RevocationRequest {
+  std::vector<QueryText> queries;
+  std::string recipient;
+  std::vector<std::string> ids;                   // of further approvals
+  std::map<std::string, std::string> file_texts;  // as in ApprovalRequest
+  CommandOrder order;                             // set by Client
+};
+
+struct RevocationResult {
+  std::vector<std::string> unapproved_names;  // and IDs that had neither an approval nor a request
+  std::string stall_reason;                   // of the log, if the revocation was only deposited
+  // By query name: the IDs of other texts that stay approved under a name of that query.
+  std::map<std::string, std::set<std::string>> remaining_ids;
 };
 
 struct BatchRequest {

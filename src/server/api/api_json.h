@@ -15,9 +15,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotInfo, version, table, owner, manifest
                                    is_dropped, business_date, is_usable, is_current, kept_version)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AddedSnapshot, info, file_count, row_count, total_row_count, warnings)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QueryCost, shared_rows, bytes, rounds)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovalInfo, id, name, recipient, state, unix_time, terms, sql, query_ids)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovalInfo, id, name, recipient, state, unix_time, terms, sql, query_ids,
+                                   file_ids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovalRequest, queries, recipient, pinned_inputs, is_dry_run, terms,
-                                   order)
+                                   order, file_texts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RevocationRequest, queries, recipient, ids, file_texts, order)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RevocationResult, unapproved_names, stall_reason, remaining_ids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SizeBoundInfo, description, bound)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovalReport, name, recipient, refusal, is_required, disclosures, inputs,
                                    id, sql, is_approved, terms, cost, size_bounds)

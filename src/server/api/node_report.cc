@@ -1,5 +1,6 @@
 #include "server/api/node_report.h"
 
+#include "common/build_id.h"
 #include "common/encryption/state_encryption.h"
 #include "server/api/failure_copies.h"
 #include "server/api/link_probe.h"
@@ -23,7 +24,7 @@ void ServeNodeDescription(Transport& transport, const Federation& federation,
       transport, kDescribeNode,
       [policy_hash = federation.policy_hash, state_directory,
        certificate = transport.GetIdentity().GetCredentials().certificate](const std::string& /*filler*/) {
-        return NodeDescription{TERCET_VERSION, policy_hash, std::time(nullptr),
+        return NodeDescription{GetBuildId(), policy_hash, std::time(nullptr),
                                IsDiskAlmostFull(state_directory),
                                IsRenewalDue(certificate) ? GetCertificateExpiry(certificate) : 0};
       });

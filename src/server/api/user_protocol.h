@@ -98,20 +98,6 @@ struct CatalogRequest {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CatalogRequest, policy_hash, versions, queries)
 
-struct RevocationRequest {
-  std::vector<QueryText> queries;
-  std::string recipient;
-  std::vector<std::string> ids;  // of further approvals
-  CommandOrder order;
-};
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RevocationRequest, queries, recipient, ids, order)
-
-struct RevocationResult {
-  std::vector<std::string> unapproved_names;  // and IDs that had neither an approval nor a request
-  std::string stall_reason;                   // of the log, if the revocation was only deposited
-};
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RevocationResult, unapproved_names, stall_reason)
-
 struct StatusRequest {
   std::string batch_id;
   bool is_long_poll = false;             // wait a fraction of a second for the batch to finish

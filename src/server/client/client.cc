@@ -296,17 +296,16 @@ std::vector<std::vector<SizeBoundInfo>> Client::DescribeSizeBounds(const std::ve
   return state_->CallCompiler(kDescribeSizeBounds, {queries});
 }
 
-std::vector<std::string> Client::Revoke(const std::vector<QueryText>& queries, const std::string& recipient,
-                                        const std::vector<std::string>& ids, Clock::time_point start_time) {
-  const CommandOrder order = state_->StartDecision(kStartRevocation, start_time);
-  RevocationResult result = state_->CallCoordinator(kRevoke, {queries, recipient, ids, order});
+RevocationResult Client::Revoke(RevocationRequest request, Clock::time_point start_time) {
+  request.order = state_->StartDecision(kStartRevocation, start_time);
+  RevocationResult result = state_->CallCoordinator(kRevoke, request);
   if (!result.stall_reason.empty()) {
     spdlog::warn(
         "the revocation binds every batch that is submitted from now on, but is not in the log yet, which is "
         "waiting for {}",
         result.stall_reason);
   }
-  return std::move(result.unapproved_names);
+  return result;
 }
 
 std::vector<ApprovalInfo> Client::ListApprovals() { return state_->CallCoordinator(kListApprovals, nullptr); }

@@ -60,11 +60,8 @@ class Client {
   // By query: the bounds that this organization would publish for it. Measures them, and logs nothing.
   std::vector<std::vector<SizeBoundInfo>> DescribeSizeBounds(const std::vector<QueryText>& queries);
   // Withdraws the approvals for batches that are accepted later.
-  // Returns the names and IDs of the queries that had none.
-  std::vector<std::string> Revoke(
-      const std::vector<QueryText>& queries, const std::string& recipient,
-      const std::vector<std::string>& ids = {},
-      std::chrono::steady_clock::time_point start_time = std::chrono::steady_clock::now());
+  RevocationResult Revoke(RevocationRequest request, std::chrono::steady_clock::time_point start_time =
+                                                         std::chrono::steady_clock::now());
   std::vector<ApprovalInfo> ListApprovals();
   // The CREATE statements of the views and macros of `organization`, or of the default recipient, by name.
   // With `allows_stale`, it also returns while the log is stalled.

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "common/build_id.h"
 #include "common/encryption/state_encryption.h"
 #include "common/threads.h"
 #include "server/api/node_report.h"
@@ -160,8 +161,8 @@ void RenameLostBatches(const CoordinatorContext& context, const BatchSeeds& seed
 
 std::optional<std::string> FindNodeProblem(const NodeDescription& node, const std::string& policy_hash,
                                            int64_t unix_time) {
-  if (node.program_version != TERCET_VERSION)
-    return fmt::format("runs version {}, not {}", node.program_version, TERCET_VERSION);
+  if (node.program_version != GetBuildId())
+    return fmt::format("runs version {}, not {}", node.program_version, GetBuildId());
   if (node.policy_hash != policy_hash)
     return fmt::format("has another federation file or schema (policy hash {})", node.policy_hash);
   if (const int64_t skew = node.unix_time - unix_time; std::abs(skew) > kMaxClockSkewSeconds)
@@ -227,7 +228,7 @@ std::vector<Diagnosis> DiagnoseOrganization(const CoordinatorContext& context, S
   const std::string& policy_hash = context.federation.policy_hash;
   std::vector<Diagnosis> diagnoses = {
       IsDiskAlmostFull(context.state_directory) ? Diagnosis{"coordinator", false, DescribeFullDisk()}
-                                                : Diagnosis{"coordinator", true, "version " TERCET_VERSION},
+                                                : Diagnosis{"coordinator", true, "version " + GetBuildId()},
       {"policy", client_policy_hash == policy_hash,
        client_policy_hash == policy_hash
            ? policy_hash

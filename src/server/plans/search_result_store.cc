@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "common/build_id.h"
 #include "common/crypto.h"
 #include "common/error.h"
 
@@ -18,7 +19,7 @@ namespace {
 std::string MakeKey(const std::string& input_hash) { return EncodeHex(input_hash.substr(0, 1)); }
 
 std::string MakeHeader(const std::string& input_hash) {
-  return TERCET_VERSION " " + EncodeHex(input_hash) + "\n";
+  return GetBuildId() + " " + EncodeHex(input_hash) + "\n";
 }
 
 }  // namespace

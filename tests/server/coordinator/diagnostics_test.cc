@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "common/build_id.h"
 #include "server/api/node_report.h"
 #include "tests/server/support/test_deployment.h"
 
@@ -9,16 +10,21 @@ namespace tercet {
 namespace {
 
 TEST(FindNodeProblemTest, ReportsAClockSkewOfMoreThanAMinute) {
-  const NodeDescription node{TERCET_VERSION, "hash", 1000};
+  const NodeDescription node{GetBuildId(), "hash", 1000};
   EXPECT_EQ(FindNodeProblem(node, "hash", 940), std::nullopt);
   EXPECT_EQ(FindNodeProblem(node, "hash", 1060), std::nullopt);
   EXPECT_EQ(FindNodeProblem(node, "hash", 939), "its clock differs by 61 s from this coordinator's");
   EXPECT_EQ(FindNodeProblem(node, "hash", 1061), "its clock differs by -61 s from this coordinator's");
 }
 
+TEST(FindNodeProblemTest, ReportsAnotherBuildOfTheSameVersion) {
+  EXPECT_THAT(FindNodeProblem({TERCET_VERSION "+000000000000", "hash", 1000}, "hash", 1000),
+              testing::Optional(testing::HasSubstr("runs version")));
+}
+
 TEST(FindNodeProblemTest, ReportsAFullDisk) {
   // procfs reports no available space.
-  const NodeDescription node{TERCET_VERSION, "hash", 1000, IsDiskAlmostFull("/proc")};
+  const NodeDescription node{GetBuildId(), "hash", 1000, IsDiskAlmostFull("/proc")};
   EXPECT_EQ(FindNodeProblem(node, "hash", 1000), "its state_directory has less than 256 MiB free");
 }
 

@@ -8,7 +8,9 @@
 #include "common/crypto.h"
 #include "compiler/disclosures.h"
 #include "compiler/lineage/feedback_shape.h"
+#include "compiler/search/trial.h"
 #include "log/approval_rules.h"
+#include "log/controlled_inputs.h"
 #include "plan/public_database.h"
 #include "server/api/request_validation.h"
 #include "server/coordinator/approvals/approval_list.h"
@@ -103,6 +105,15 @@ std::set<std::string> ListQueryIds(const std::string& sql, const std::vector<App
   return AddEquivalentIds({ComputeCanonicalId(sql), ComputeQueryId(sql)}, infos);
 }
 
+// The ID of the file that `query` was expanded from; empty if that is unknown or has no ID.
+std::set<std::string> ListFileIds(const QueryText& query,
+                                  const std::map<std::string, std::string>& file_texts) {
+  std::set<std::string> ids;
+  if (const auto text = file_texts.find(query.name); text != file_texts.end())
+    CatchRefusal([&] { ids.insert(ComputeCanonicalId(text->second)); });
+  return ids;
+}
+
 std::vector<ApprovalInfo> ListRecipientApprovals(const CoordinatorContext& context,
                                                  const std::string& recipient) {
   std::vector<ApprovalInfo> infos = ListStoredApprovals(context);
@@ -161,23 +172,24 @@ std::vector<QueryText> BindValidTemplates(std::vector<QueryText> queries) {
   return queries;
 }
 
-// Which of its tables among `inputs` the recipient may change between two answers.
-std::vector<std::string> DescribeRecipientInputs(const Federation& federation, const SnapshotVersions& inputs,
-                                                 const Approval& approval) {
-  if (approval.owner == approval.recipient || approval.query.pinned_inputs != PinnedInputs::kNone) return {};
+// Which tables among `inputs` those who receive rows may change between two answers.
+std::vector<std::string> DescribeRecipientInputs(const SnapshotVersions& inputs, const Approval& approval) {
+  if (approval.owner == approval.recipient || approval.query.pinned_inputs == PinnedInputs::kAll) return {};
+  const auto tables = std::views::keys(inputs);
+  const BatchQuery query{.tables = {tables.begin(), tables.end()},
+                         .feedback_recipients = approval.query.feedback_recipients};
   std::vector<std::string> sentences;
-  for (const std::string& name : std::views::keys(inputs)) {
-    const TableDefinition& table = federation.tables.at(name);
-    if (table.publisher != approval.recipient && std::ranges::count(table.owners, approval.recipient) == 0)
-      continue;
+  for (const auto& [name, controller] :
+       ListControlledParts({.recipient = approval.recipient, .versions = inputs}, query, approval.owner)) {
+    if (controller == approval.recipient && approval.query.pinned_inputs != PinnedInputs::kNone) continue;
     sentences.push_back(
         AllowsChanges(approval, name)
             ? fmt::format(
                   "{} may change {} between two answers. Their difference can show one customer or row.",
-                  approval.recipient, name)
+                  controller, name)
             : fmt::format("After the next answer, another snapshot of {1} from {0} needs a new approval, "
                           "unless you pass --allow-changing {1}.",
-                          approval.recipient, name));
+                          controller, name));
   }
   return sentences;
 }
@@ -206,14 +218,15 @@ struct ApprovalHistory {
 // Adds the texts that an approval of `query` covers to `record`. Throws UserError if `query` cannot be
 // approved.
 void AddApproval(const CoordinatorContext& context, PublicDatabase& database, const QueryText& query,
-                 PinnedInputs pinned_inputs, const QueryPlan& plan, ApprovalHistory& history,
+                 const ApprovalRequest& request, const QueryPlan& plan, ApprovalHistory& history,
                  ApprovalReport& report, ApprovalRecord& record) {
-  Approval approval{
-      context.organization,
-      record.recipient,
-      record.policy_hash,
-      {.name = query.name, .query_template = ParseTemplate(query.sql), .pinned_inputs = pinned_inputs},
-      record.terms};
+  Approval approval{context.organization,
+                    record.recipient,
+                    record.policy_hash,
+                    {.name = query.name,
+                     .query_template = ParseTemplate(query.sql),
+                     .pinned_inputs = request.pinned_inputs},
+                    record.terms};
   ApprovedQuery& approved = approval.query;
   CheckWordBoundaries(query.sql);
   std::vector<std::string> hashes;
@@ -229,7 +242,9 @@ void AddApproval(const CoordinatorContext& context, PublicDatabase& database, co
   if (plan.feedback) approved.feedback_recipients = plan.feedback->recipients;
   approved.earlier_ids = ListQueryIds(query.sql, history.infos);
   approved.earlier_ids.erase(approved.query_id);
-  approved.required_versions = SelectPinnedVersions(report, pinned_inputs);
+  approved.required_versions = SelectPinnedVersions(report, request.pinned_inputs);
+  approved.file_ids = ListFileIds(query, request.file_texts);
+  approved.file_ids.erase(approved.query_id);
   report.id = AbbreviateQueryId(approved.query_id);
   std::ranges::move(ListReadingNotes(query.sql), std::back_inserter(report.disclosures));
   if (!report.is_required) return;
@@ -239,8 +254,7 @@ void AddApproval(const CoordinatorContext& context, PublicDatabase& database, co
     const TableDefinition& table = context.federation.tables.at(name);
     return !table.allow_row_level_release && std::ranges::count(table.owners, context.organization) > 0;
   });
-  std::ranges::move(DescribeRecipientInputs(context.federation, report.inputs, approval),
-                    std::back_inserter(report.disclosures));
+  std::ranges::move(DescribeRecipientInputs(report.inputs, approval), std::back_inserter(report.disclosures));
   std::ranges::move(DescribeLateOwnerTerms(approval), std::back_inserter(report.disclosures));
   context.log.ReadState([&](const LogState& state) {
     std::ranges::move(DecideConsents(state, {tables.begin(), tables.end()},
@@ -258,6 +272,31 @@ void AddApproval(const CoordinatorContext& context, PublicDatabase& database, co
   if (!approved.query_template) return;
   approved.sql_hash = approved.query_template->ComputeId();
   record.queries.push_back(approved);
+}
+
+bool IsRevokedBy(const ApprovalInfo& info, const std::set<std::string>& ids) {
+  const auto is_listed = [&](const std::string& id) { return ids.contains(id); };
+  return info.state != "requested" &&
+         (std::ranges::any_of(info.query_ids, is_listed) || std::ranges::any_of(info.file_ids, is_listed));
+}
+
+// RevocationResult::remaining_ids. An approval by ID, of an edited file or of an earlier release has no ID in
+// common with the revoked file, so only its name shows that it is a version of the same report.
+std::map<std::string, std::set<std::string>> ListRemainingIds(
+    const std::vector<ApprovalInfo>& infos, const std::map<std::string, std::set<std::string>>& ids_by_name,
+    const std::set<std::string>& revoked_ids) {
+  std::map<std::string, std::set<std::string>> remaining_ids;
+  for (const auto& [name, ids] : ids_by_name) {
+    std::set<std::string> names = {name};
+    for (const ApprovalInfo& info : infos) {
+      if (IsRevokedBy(info, ids)) names.insert(info.name);
+    }
+    for (const ApprovalInfo& info : infos) {
+      if (info.state == "approved" && names.contains(info.name) && !IsRevokedBy(info, revoked_ids))
+        remaining_ids[name].insert(info.id);
+    }
+  }
+  return remaining_ids;
 }
 
 CommandOrder MakeCommandOrder(const CoordinatorContext& context, std::chrono::nanoseconds age,
@@ -336,8 +375,7 @@ std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context,
     try {
       if (const auto query_template = report.refusal ? std::nullopt : ParseTemplate(query.sql))
         AddArgumentDisclosures(catalog, *query_template, options, context.stop_token, report.disclosures);
-      AddApproval(context, database, query, request.pinned_inputs, plan.queries[index], history, report,
-                  record);
+      AddApproval(context, database, query, request, plan.queries[index], history, report, record);
       report.is_approved |= !request.is_dry_run && report.is_required;
     } catch (const UserError& error) {
       report.refusal = error.what();
@@ -359,23 +397,23 @@ RevocationResult RevokeQueries(const CoordinatorContext& context, const Revocati
       return state.GetApprovals().HasWithdrawn(context.organization, request.order);
     });
   };
-  if (has_withdrawn()) return {};
-  RevocationRecord record{
-      .recipient = is_listed ? request.recipient : ResolveRecipient(context.federation, request.recipient),
-      .base_index = request.order.base_index,
-      .start_nanoseconds = request.order.start_nanoseconds,
-      .is_deposit = !stall_reason.empty()};
+  RevocationRecord record{.recipient = is_listed || (has_withdrawn() && !request.recipient.empty())
+                                           ? request.recipient
+                                           : ResolveRecipient(context.federation, request.recipient),
+                          .base_index = request.order.base_index,
+                          .start_nanoseconds = request.order.start_nanoseconds,
+                          .is_deposit = !stall_reason.empty()};
   const std::vector<ApprovalInfo> infos = ListRecipientApprovals(context, record.recipient);
   if (!record.is_deposit) CheckCommandOrder(context, request.order);
   std::vector<std::string> unapproved_names;
+  std::map<std::string, std::set<std::string>> revoked_ids;  // by query name
   for (const QueryText& query : request.queries) {
     std::set<std::string> ids = ListQueryIds(query.sql, infos);
     ids.insert(ComputeSha256Hex(query.sql));
-    const auto is_revoked = [&](const ApprovalInfo& info) {
-      return info.state != "requested" &&
-             std::ranges::any_of(info.query_ids, [&](const std::string& id) { return ids.contains(id); });
-    };
-    if (std::ranges::none_of(infos, is_revoked)) unapproved_names.push_back(query.name);
+    ids.merge(ListFileIds(query, request.file_texts));
+    if (std::ranges::none_of(infos, [&](const ApprovalInfo& info) { return IsRevokedBy(info, ids); }))
+      unapproved_names.push_back(query.name);
+    revoked_ids[query.name] = ids;
     std::ranges::copy(ids, std::back_inserter(record.sql_hashes));
   }
   for (const std::string& id : request.ids) {
@@ -389,18 +427,27 @@ RevocationResult RevokeQueries(const CoordinatorContext& context, const Revocati
     // An interrupted `approve` of that query may still arrive.
     if (id.size() == kQueryIdPrefixLength) record.sql_hashes.push_back(id);
   }
-  if (has_withdrawn()) return {};
+  const auto remaining_ids =
+      ListRemainingIds(infos, revoked_ids, {record.sql_hashes.begin(), record.sql_hashes.end()});
+  if (has_withdrawn()) return {.remaining_ids = remaining_ids};
   // The approval may be in an entry that this coordinator lacks.
   if (record.is_deposit && !unapproved_names.empty()) {
     throw EnvironmentError(
         fmt::format("nothing was revoked: the stored log has no approval of {}, and is waiting for {}",
                     fmt::join(unapproved_names, ", "), stall_reason));
   }
+  // The log will skip an outranked deposit without an error. The clocks of two coordinators can make an
+  // approval that preceded the command outrank it.
+  if (record.is_deposit) {
+    context.log.ReadState([&](const LogState& state) {
+      state.GetApprovals().CheckRevocationOrder(context.organization, record);
+    });
+  }
   if (!record.sql_hashes.empty()) {
     record.is_deposit ? context.log.DepositRecord(record, kLogTimeout)
                       : context.log.CommitRecord(record, kLogTimeout);
   }
-  return {unapproved_names, stall_reason};
+  return {unapproved_names, stall_reason, remaining_ids};
 }
 
 }  // namespace tercet

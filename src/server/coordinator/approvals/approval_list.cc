@@ -63,7 +63,9 @@ std::map<InfoKey, ApprovalInfo> ListStandingApprovals(const CoordinatorContext& 
             approval->unix_time,
             DescribeTerms(query, approval->terms),
             query.sql.empty() ? info.sql : query.sql,
-            info.query_ids};
+            info.query_ids,
+            info.file_ids};
+    info.file_ids.insert(query.file_ids.begin(), query.file_ids.end());
     info.query_ids.merge(query.ListIds());
     if (approval->IsExpiredAt(std::time(nullptr))) info.state = "expired";
   }

@@ -8,6 +8,7 @@
 #include "log/absence_rules.h"
 #include "log/approval_rules.h"
 #include "log/batch_names.h"
+#include "log/controlled_inputs.h"
 #include "server/coordinator/outputs/release_history.h"
 
 namespace tercet {
@@ -17,7 +18,10 @@ class ConsentReview {
  public:
   ConsentReview(const LogState& state, const std::vector<std::string>& tables,
                 const std::vector<QueryRun>& requested_runs, const Approval& approval)
-      : state_(state), query_{.tables = tables}, requested_runs_(requested_runs), approval_(approval) {
+      : state_(state),
+        query_{.tables = tables, .feedback_recipients = approval.query.feedback_recipients},
+        requested_runs_(requested_runs),
+        approval_(approval) {
     for (auto& [inputs, runs] : state.ListRunHistories(approval.query, approval.recipient)) {
       if (!IsRetained(inputs)) continue;
       (inputs.begin()->second.contains(approval.owner) ? own_histories_ : other_histories_)
@@ -189,16 +193,24 @@ class ConsentReview {
   // How the runs that the recipient can be expected to submit on the snapshots of `runs` differ from them.
   std::set<std::string> ListChanges(const Runs& runs) const {
     std::set<std::string> changes;
-    const auto select_inputs = [&](const QueryRun& run) {
-      return SelectRunInputs(run, query_, approval_.recipient);
-    };
     const auto add_changes = [&](const BatchRecord& batch, const BatchQuery& query) {
       const Runs history = state_.ListRuns(approval_, batch, query);
-      const SnapshotVersions inputs = SelectInputs(batch, query, approval_.recipient);
+      const auto list_changed_parts = [&](const QueryRun& run) {
+        return ListChangedParts(state_, run, batch, query_, approval_.owner);
+      };
       if (history.empty() || history.back().batch != runs.back().batch ||
-          std::ranges::count(runs, inputs, select_inputs) > 0)
+          std::ranges::any_of(runs, [&](const QueryRun& run) { return list_changed_parts(run).empty(); }))
         return;
-      std::ranges::move(DescribeVersionChanges(select_inputs(runs.back()), inputs),
+      const auto select_changed_inputs = [&](const BatchRecord& record) {
+        SnapshotVersions inputs;
+        for (const auto& [table, controller] : list_changed_parts(runs.back())) {
+          if (const auto version = FindVersion(record.versions, table, controller))
+            inputs[table][controller] = *version;
+        }
+        return inputs;
+      };
+      std::ranges::move(DescribeVersionChanges(select_changed_inputs(*runs.back().batch->record),
+                                               select_changed_inputs(batch)),
                         std::inserter(changes, changes.end()));
     };
     add_changes(MakeBatch(""), query_);

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "common/build_id.h"
 #include "common/crypto.h"
 #include "compiler/search/trial.h"
 #include "log/approval_rules.h"
@@ -97,6 +98,7 @@ void ScreenBatch(const CoordinatorContext& context, BatchRecord& batch) {
 void SetPlanClaims(const CoordinatorContext& context, const BatchPlan& plan, BatchRecord& batch) {
   batch.has_replaced_party = context.federation.replacement.has_value();
   batch.plan_hash = plan.hash;
+  batch.build_id = GetBuildId();
   batch.index_builders.clear();
   for (const HybridIndex& index : plan.hybrid_indexes) batch.index_builders.insert(index.organization);
   batch.is_partitioned =
@@ -204,16 +206,30 @@ std::vector<BatchQuery> MakeBatchQueries(const BatchRequest& request) {
   return queries;
 }
 
-// The absent owners of `request` include those that `decision` omits.
-BatchRecord MakeBatchRecord(const CoordinatorContext& context, const BatchRequest& request,
-                            const std::string& request_hash, const LateOwnerDecision& decision) {
+BatchRequest AddOmittedOwners(BatchRequest request, const std::set<std::string>& omitted_owners) {
+  request.absent_owners.insert(omitted_owners.begin(), omitted_owners.end());
+  return request;
+}
+
+// `request` with only those of `queries` that are not refused.
+BatchRequest RemoveRefusedQueries(BatchRequest request, const std::vector<BatchQuery>& queries) {
+  std::erase_if(request.queries, [&](const QueryText& text) {
+    return std::ranges::find(queries, text.name, &BatchQuery::name)->refusal.has_value();
+  });
+  return request;
+}
+
+// `queries` are those of MakeBatchQueries. Any that are refused stay so.
+BatchRecord MakeBatchRecord(const CoordinatorContext& context, const BatchRequest& user_request,
+                            std::vector<BatchQuery> queries, const LateOwnerDecision& decision) {
+  CheckDeliveries(user_request, decision.missing_inputs);
+  const BatchRequest request = AddOmittedOwners(user_request, decision.omitted_owners);
   BatchRecord batch{.batch_id = request.batch_id,
-                    .request_hash = request_hash,
                     .policy_hash = context.federation.policy_hash,
                     .recipient = request.recipient,
                     .hash_seed = SelectHashSeed(context),
                     .versions = SelectBatchVersions(context, request),
-                    .queries = MakeBatchQueries(request),
+                    .queries = std::move(queries),
                     .business_date = request.business_date,
                     .absent_owners = request.absent_owners,
                     .counts_absent_inputs = true,
@@ -225,7 +241,8 @@ BatchRecord MakeBatchRecord(const CoordinatorContext& context, const BatchReques
       if (FindVersion(batch.versions, table, owner) == version) batch.stale_parts[table].insert(owner);
     }
   }
-  CheckDeliveries(request, ListMissingInputs(context, request, batch));
+  CheckDeliveries(request,
+                  ListMissingInputs(context, RemoveRefusedQueries(user_request, batch.queries), batch));
   if (const auto owners = ListMeasuringOwners(context, &batch); !owners.empty())
     throw EnvironmentError(fmt::format("{}{}", kSizeBoundWaitMessage, fmt::join(owners, ", ")));
   if (context.federation.size_disclosure == SizeDisclosure::kApprovedQueries)
@@ -241,6 +258,26 @@ BatchRecord MakeBatchRecord(const CoordinatorContext& context, const BatchReques
       query.template_sql = request.queries[index].sql;
   }
   return batch;
+}
+
+// A refused query makes no owner late. Some refusals are known only after the decision on late owners, which
+// is therefore repeated for the other queries.
+BatchRecord DecideBatch(const CoordinatorContext& context, LateOwnerService& late_owners,
+                        const BatchRequest& request) {
+  std::vector<BatchQuery> queries = MakeBatchQueries(request);
+  for (LateOwnerDecision decision = late_owners.DecideInputs(request);;) {
+    BatchRecord batch = MakeBatchRecord(context, request, queries, decision);
+    const BatchRequest accepted_request = RemoveRefusedQueries(request, batch.queries);
+    if (decision == LateOwnerDecision() || accepted_request.queries.empty() ||
+        accepted_request.queries.size() == RemoveRefusedQueries(request, queries).queries.size())
+      return batch;
+    const LateOwnerDecision previous_decision =
+        std::exchange(decision, late_owners.DecideInputs(accepted_request));
+    if (decision == previous_decision) return batch;
+    for (size_t index = 0; index < queries.size(); ++index) {
+      if (batch.queries[index].refusal) queries[index] = batch.queries[index];
+    }
+  }
 }
 
 // Without the fields that record format 1 lacked, if they are empty, so that its batches can be repeated.
@@ -382,8 +419,9 @@ bool RefuseObjectedQueries(const CoordinatorContext& context, BatchRecord& rerun
 
 void ReplanBatch(const CoordinatorContext& context, BatchRecord batch) {
   SetPlanClaims(context, *CompileWithWorkers(context, batch), batch);
-  context.log.CommitRecord(
-      ReplanRecord{batch.batch_id, batch.plan_hash, batch.is_partitioned, batch.index_builders}, kLogTimeout);
+  context.log.CommitRecord(ReplanRecord{batch.batch_id, batch.plan_hash, batch.is_partitioned,
+                                        batch.index_builders, batch.build_id},
+                           kLogTimeout);
 }
 
 std::shared_ptr<const BatchPlan> CompileWithWorkers(const CoordinatorContext& context,
@@ -459,12 +497,10 @@ Admission AdmitBatch(const CoordinatorContext& context, LateOwnerService& late_o
     CheckPolicyIsCurrent(context);
     CheckPolicyIsAdopted(context);
     CheckCarryOvers(context, request.absent_owners, request.queries, request.arguments);
-    const LateOwnerDecision decision = late_owners.DecideInputs(request);
-    CheckDeliveries(request, decision.missing_inputs);
-    BatchRequest decided_request = request;
-    decided_request.absent_owners.insert(decision.omitted_owners.begin(), decision.omitted_owners.end());
-    BatchRecord record = MakeBatchRecord(context, decided_request, request_hash, decision);
+    BatchRecord record = DecideBatch(context, late_owners, request);
     record.batch_id = logged_id;
+    record.request_hash = request_hash;
+    const BatchRequest decided_request = AddOmittedOwners(request, record.omitted_owners);
     // A delivery during the compilation supersedes an input, which must not refuse a query for good.
     const auto is_outdated = [&] { return record.versions != SelectBatchVersions(context, decided_request); };
     const auto is_unapproved = [](const BatchQuery& query) { return !query.awaited_owners.empty(); };

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "common/build_id.h"
 #include "common/threads.h"
 #include "server/coordinator/batches/admission.h"
 #include "server/coordinator/batches/batch_queue.h"
@@ -24,16 +25,15 @@ bool IsFinished(const std::future<void>& compilation) {
 }
 
 // The log checked the approvals against the tables that the submitter listed, so they must be the true ones.
-// The plan of an earlier release cannot be compiled again. The runtime then compares the organizations' new
+// The plan of another build cannot be compiled again. The runtime then compares the organizations' new
 // plans with each other, before any data moves.
-void VerifyPlan(const LoggedBatch& logged_batch, const BatchPlan& plan) {
-  const BatchRecord& batch = *logged_batch.record;
-  const bool is_of_earlier_release = logged_batch.format < kRecordFormat;
+void VerifyPlan(const BatchRecord& batch, const BatchPlan& plan) {
+  const bool is_of_other_build = batch.build_id != GetBuildId();
   const std::vector<size_t> planned_queries = ListPlannedQueries(batch);
   for (size_t index = 0; index < planned_queries.size(); ++index) {
     const BatchQuery& query = batch.queries[planned_queries[index]];
     const QueryPlan& query_plan = plan.queries.at(index);
-    if (query_plan.refusal && (is_of_earlier_release || batch.has_replaced_party)) continue;
+    if (query_plan.refusal && (is_of_other_build || batch.has_replaced_party)) continue;
     if (query_plan.refusal)
       throw UserError(fmt::format("{} is refused here: {}", query.name, *query_plan.refusal));
     if (query_plan.tables != query.tables)
@@ -44,12 +44,12 @@ void VerifyPlan(const LoggedBatch& logged_batch, const BatchPlan& plan) {
       throw UserError(query.name +
                       " has other feedback recipients or another minimum of owners than the log lists");
   }
-  if (plan.hash != batch.plan_hash && !is_of_earlier_release) {
+  if (plan.hash != batch.plan_hash && !is_of_other_build) {
     throw UserError("the plan differs from the submitter's; `tercet doctor` compares the program versions");
   }
 }
 
-// A query that only an earlier release, or the plan for the earlier parties, accepts fails alone.
+// A query that only another build, or the plan for the earlier parties, accepts fails alone.
 void FailRefusedQueries(const CoordinatorContext& context, const LoggedBatch& batch, const BatchPlan& plan) {
   const std::vector<size_t> planned_queries = ListPlannedQueries(*batch.record);
   for (size_t index = 0; index < planned_queries.size(); ++index) {
@@ -299,7 +299,7 @@ void BatchExecutor::StartBatch(const LoggedBatch& logged_batch) {
   VerifyLateOwners(context_, logged_batch);
   const CompileInput input = MakeCompileInput(context_, batch);
   const std::shared_ptr<const BatchPlan> plan = CompileWithWorkers(context_, batch);
-  VerifyPlan(logged_batch, *plan);
+  VerifyPlan(batch, *plan);
   if (context_.FindParty(context_.organization) == 0) FailRefusedQueries(context_, logged_batch, *plan);
   BatchSpec spec{batch.batch_id, MakeCatalog(context_.federation, input.catalog), input.queries,
                  input.options};

@@ -4,11 +4,9 @@
 
 #include <algorithm>
 
-#include "compiler/search/trial.h"
 #include "server/api/request_validation.h"
 #include "server/coordinator/late_owners/late_owner_rule.h"
 #include "server/coordinator/snapshots/logged_catalog.h"
-#include "server/sql/template_parser.h"
 
 namespace tercet {
 namespace {
@@ -40,32 +38,21 @@ InputsByOwner GroupInputsByOwner(const Federation& federation, const BatchReques
   return owners;
 }
 
-std::vector<std::string> ListApprovalHashes(const std::vector<QueryText>& queries) {
-  std::vector<std::string> hashes;
-  for (const QueryText& query : queries) {
-    CatchRefusal([&] {
-      const std::optional<QueryTemplate> query_template = ParseTemplate(query.sql);
-      hashes.push_back(ComputeApprovalHash(
-          {.sql = query.sql, .template_id = query_template ? query_template->ComputeId() : ""}));
-    });
-  }
-  return hashes;
-}
-
 // An owner consents if all of its approvals of the queries do. A query that it has not approved either does
 // not read its tables, or is refused anyway.
-void ReadConsents(const CoordinatorContext& context, const BatchRequest& request, InputsByOwner& owners) {
-  const std::vector<std::string> hashes = ListApprovalHashes(request.queries);
+void ReadConsents(const CoordinatorContext& context, const BatchRequest& request,
+                  const std::vector<std::string>& hashes, InputsByOwner& owners) {
   const std::string recipient = ResolveRecipient(context.federation, request.recipient);
   context.log.ReadState([&](const LogState& state) {
     for (auto& [owner, inputs] : owners) {
-      // The recipient's choice of an earlier snapshot does not make its owner late.
+      // Neither the recipient's choice of an earlier snapshot nor a pruning makes an owner late.
       const auto is_overridden = [&](const auto& table) { return table.second.contains(owner); };
       const auto is_public = [&](const MissingDelivery& delivery) {
         return context.federation.tables.at(delivery.table).is_public;
       };
       if (std::ranges::any_of(request.versions, is_overridden) ||
-          std::ranges::any_of(inputs.missing_deliveries, is_public))
+          std::ranges::any_of(inputs.missing_deliveries, is_public) ||
+          std::ranges::any_of(inputs.missing_deliveries, &MissingDelivery::is_pruned))
         continue;
       std::vector<const ApprovalTerms*> terms;
       for (const std::string& hash : hashes) {
@@ -135,12 +122,13 @@ LateOwnerDecision LateOwnerService::DecideInputs(const BatchRequest& request) {
   std::vector<MissingDelivery> missing_deliveries =
       ListMissingDeliveries(context_, batch.business_date, batch.versions, batch.absent_owners);
   if (missing_deliveries.empty() && !federation.late_owner_rule) return {};
-  const std::set<std::string> tables = ListDatedRequestTables(federation, request);
+  const DecidingQueries queries = SelectDecidingQueries(context_, request);
+  const std::set<std::string>& tables = queries.tables;
   std::erase_if(missing_deliveries,
                 [&](const MissingDelivery& delivery) { return !tables.contains(delivery.table); });
   InputsByOwner owners = GroupInputsByOwner(federation, request, tables, batch.versions, missing_deliveries);
   if (federation.late_owner_rule) {
-    ReadConsents(context_, request, owners);
+    ReadConsents(context_, request, queries.approval_hashes, owners);
     MeasureOutages(context_, request.batch_id, outages_, owners);
   }
   const LateOwnerRule rule = federation.late_owner_rule.value_or(LateOwnerRule{});

@@ -16,6 +16,8 @@ struct LateOwnerDecision {
   std::vector<std::string> missing_inputs;
   std::set<std::string> omitted_owners;
   SnapshotVersions stale_versions;
+
+  bool operator==(const LateOwnerDecision&) const = default;
 };
 
 // Thread-safe.

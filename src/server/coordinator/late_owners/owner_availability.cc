@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/threads.h"
+#include "server/api/request_validation.h"
 #include "server/coordinator/snapshots/snapshot_replicas.h"
 
 namespace tercet {
@@ -18,14 +19,43 @@ constexpr Method<std::set<uint64_t>, bool> kProbeAvailability{{.name = "owner.pr
                                                                .request_class = EgressClass::kControl,
                                                                .response_class = EgressClass::kControl}};
 
-bool IsAvailable(const CoordinatorContext& context, const std::string& owner,
-                 const std::set<uint64_t>& versions) {
+// The request is an owner and its versions. The response is that of kProbeAvailability, and false without
+// one.
+constexpr Method<std::pair<std::string, std::set<uint64_t>>, bool> kRelayProbe{
+    {.name = "owner.relay_probe",
+     .sender_roles = {Role::kCoordinator},
+     .request_class = EgressClass::kControl,
+     .response_class = EgressClass::kControl}};
+
+// std::nullopt without a response.
+template <typename Request>
+std::optional<bool> SendProbe(const CoordinatorContext& context, const std::string& organization,
+                              const Method<Request, bool>& method, const Request& request,
+                              std::chrono::seconds timeout) {
   try {
-    return CallMethod(context.transport, context.GetCoordinatorEndpoint(owner), kProbeAvailability, versions,
-                      {kProbeTimeout, context.stop_token});
+    return CallMethod(context.transport, context.GetCoordinatorEndpoint(organization), method, request,
+                      {timeout, context.stop_token});
   } catch (const std::runtime_error&) {
-    return false;
+    return std::nullopt;
   }
+}
+
+// A batch needs only the links between an owner and the computing parties. An owner is therefore unavailable
+// if it says so, or if two parties cannot reach it and none can. std::nullopt if too few parties respond.
+std::optional<bool> ProbeOwner(const CoordinatorContext& context, const std::string& owner,
+                               const std::set<uint64_t>& versions) {
+  if (const auto is_available = SendProbe(context, owner, kProbeAvailability, versions, kProbeTimeout))
+    return is_available;
+  const auto& parties = context.federation.computing_parties;
+  std::vector<std::optional<bool>> responses(parties.size());
+  RunInParallel(parties.size(), [&](size_t index) {
+    responses[index] =
+        parties[index] == context.organization
+            ? false
+            : SendProbe(context, parties[index], kRelayProbe, {owner, versions}, 2 * kProbeTimeout);
+  });
+  if (std::ranges::count(responses, std::optional(true)) > 0) return true;
+  return std::ranges::count(responses, std::optional(false)) >= 2 ? std::optional(false) : std::nullopt;
 }
 
 }  // namespace
@@ -46,6 +76,10 @@ void ServeAvailabilityProbes(const CoordinatorContext& context, const SnapshotRe
           });
         });
       });
+  ServeMethod(context.transport, kRelayProbe, [&](const std::pair<std::string, std::set<uint64_t>>& probe) {
+    ValidateOrganizations(context.federation, {probe.first});
+    return SendProbe(context, probe.first, kProbeAvailability, probe.second, kProbeTimeout).value_or(false);
+  });
 }
 
 std::map<std::string, OutageTracker::Clock::duration> OutageTracker::ProbeOwners(
@@ -54,9 +88,10 @@ std::map<std::string, OutageTracker::Clock::duration> OutageTracker::ProbeOwners
   std::map<std::string, Clock::duration> durations;
   RunInParallel(probes.size(), [&](size_t index) {
     const auto& [owner, owner_versions] = probes[index];
-    const bool is_available = IsAvailable(context_, owner, owner_versions);
+    const std::optional<bool> is_available = ProbeOwner(context_, owner, owner_versions);
     const std::scoped_lock lock(mutex_);
-    if (is_available) {
+    if (!is_available) durations[owner] = {};
+    if (is_available.value_or(true)) {
       outages_.erase({batch_id, owner});
       return;
     }

@@ -25,8 +25,8 @@ class OutageTracker {
 
   explicit OutageTracker(const CoordinatorContext& context) : context_(context) {}
 
-  // Probes each owner for its versions. Returns the unavailable ones, each with the time for which all of its
-  // probes for `batch_id` have failed.
+  // Probes each owner for its versions. Returns those that are not known to be available, each with the time
+  // for which all of its probes for `batch_id` have shown an outage.
   std::map<std::string, Clock::duration> ProbeOwners(
       const std::string& batch_id, const std::map<std::string, std::set<uint64_t>>& versions);
 

@@ -4,16 +4,23 @@
 #include <optional>
 #include <utility>
 
+#include "log/approval_rules.h"
+#include "log/controlled_inputs.h"
 #include "log/reruns.h"
 
 namespace tercet {
 namespace {
 
+struct Run {
+  DatedAnswer answer;
+  std::shared_ptr<const BatchRecord> batch;
+  uint64_t log_index = 0;
+};
+
 // The runs of one report for one business date and one set of arguments.
 struct Runs {
-  std::optional<DatedAnswer> released;  // the last one
-  uint64_t log_index = 0;               // of `released`
-  std::optional<DatedAnswer> unopened;  // a later one
+  std::optional<Run> released;  // the one that the table has
+  std::optional<Run> unopened;  // one that may replace it
 };
 
 struct ReportRuns {
@@ -47,6 +54,21 @@ std::optional<QueryState> FindOutputState(const CoordinatorContext& context, con
   return status.state;
 }
 
+// Whether `run`, of `query`, omits an owner that `earlier` has, and reads no delivery that `earlier` lacks.
+bool IsPartOf(const CoordinatorContext& context, const Run& run, const BatchQuery& query,
+              const std::optional<Run>& earlier) {
+  if (!earlier || std::ranges::includes(earlier->answer.absent_owners, run.answer.absent_owners))
+    return false;
+  return context.log.ReadState([&](const LogState& state) {
+    for (const auto& [table, parts] : SelectInputs(*run.batch, query)) {
+      for (const auto& [owner, version] : parts) {
+        if (!HasEqualRows(state, *run.batch, *earlier->batch, table, owner)) return false;
+      }
+    }
+    return true;
+  });
+}
+
 std::map<std::string, ReportRuns> CollectRuns(const CoordinatorContext& context, const Answers& answers) {
   // Any organization can submit any text under any name for this recipient, so only its own batches count.
   const auto is_listed = [&](const LoggedBatch& batch) {
@@ -63,18 +85,23 @@ std::map<std::string, ReportRuns> CollectRuns(const CoordinatorContext& context,
       if (query.name == kUnnamedQuery || !query.feedback_recipients.empty()) continue;
       ReportRuns& report =
           reports.try_emplace(query.name, ReportRuns{static_cast<uint32_t>(reports.size())}).first->second;
-      DatedAnswer answer = MakeDatedAnswer(status, query);
-      answer.stale_owners = batch.record->ListStaleOwners(query);
-      const std::pair key(answer.business_date, answer.arguments);
+      Run run{MakeDatedAnswer(status, query), batch.record, batch.log_index};
+      run.answer.stale_owners = batch.record->ListStaleOwners(query);
+      const std::pair key(run.answer.business_date, run.answer.arguments);
       if (batch.is_purged && !report.runs.contains(key)) continue;  // its state would cost a disk read
       const std::optional<QueryState> state = FindOutputState(context, answers, batch, index);
+      if (state != QueryState::kRunning && state != QueryState::kReleased) continue;
+      Runs& runs = report.runs[key];
+      if (IsPartOf(context, run, query, runs.released)) continue;
+      if (!IsPartOf(context, run, query, runs.unopened)) runs.unopened.reset();
       if (state == QueryState::kRunning) {
-        answer.is_opened = false;
-        report.runs[key].unopened = std::move(answer);
-      } else if (state == QueryState::kReleased && batch.is_purged) {
-        report.runs.erase(key);  // the answer that it replaced stays replaced
-      } else if (state == QueryState::kReleased) {
-        report.runs[key] = {std::move(answer), batch.log_index};
+        run.answer.is_opened = false;
+        if (!runs.unopened) runs.unopened = std::move(run);
+      } else if (!batch.is_purged) {
+        runs.released = std::move(run);
+      } else {
+        runs.released.reset();  // the answer that it replaced stays replaced
+        if (!runs.unopened) report.runs.erase(key);
       }
     }
   }
@@ -90,12 +117,12 @@ std::vector<ReleasedReport> ReportIndex::ListReports() {
     std::pair<std::string, uint64_t> latest_order;
     std::string latest_batch_id;
     for (const auto& [key, runs] : report_runs.runs) {
-      if (runs.unopened) report.answers.push_back(*runs.unopened);
+      if (runs.unopened) report.answers.push_back(runs.unopened->answer);
       if (!runs.released) continue;
-      report.answers.push_back(*runs.released);
-      if (std::pair order(key.first, runs.log_index); order > latest_order) {
+      report.answers.push_back(runs.released->answer);
+      if (std::pair order(key.first, runs.released->log_index); order > latest_order) {
         latest_order = std::move(order);
-        latest_batch_id = runs.released->exact_batch_id;
+        latest_batch_id = runs.released->answer.exact_batch_id;
       }
     }
     if (latest_batch_id.empty()) continue;

@@ -2,10 +2,15 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <utility>
 
+#include "common/threads.h"
+#include "compiler/search/trial.h"
+#include "server/api/request_validation.h"
 #include "server/coordinator/batches/query_inputs.h"
 #include "server/coordinator/snapshots/logged_catalog.h"
+#include "server/sql/template_parser.h"
 
 namespace tercet {
 namespace {
@@ -36,6 +41,24 @@ std::map<std::string, std::vector<std::string>> GroupMissingInputsByTable(const 
   return missing_by_table;
 }
 
+// Whether each owner of `tables` that `request` does not leave out has an unexpired approval of `sql_hash`.
+bool HasAllApprovals(const CoordinatorContext& context, const BatchRequest& request,
+                     const std::string& recipient, const std::string& sql_hash,
+                     const std::set<std::string>& tables) {
+  return context.log.ReadState([&](const LogState& state) {
+    const auto has_approved = [&](const std::string& owner) {
+      const Approval* approval =
+          state.GetApprovals().FindApproval(owner, sql_hash, recipient, context.federation.policy_hash);
+      return request.absent_owners.contains(owner) ||
+             (approval != nullptr && !approval->IsExpiredAt(std::time(nullptr)));
+    };
+    return std::ranges::all_of(tables, [&](const std::string& name) {
+      const TableDefinition& table = context.federation.tables.at(name);
+      return table.is_public || std::ranges::all_of(table.owners, has_approved);
+    });
+  });
+}
+
 }  // namespace
 
 std::string DescribeMissingDelivery(const MissingDelivery& delivery) {
@@ -57,7 +80,11 @@ std::vector<MissingDelivery> ListMissingDeliveries(const CoordinatorContext& con
       if (!table.is_public && absent_owners.contains(owner)) continue;
       const std::string& date = dates[name][owner];
       if (date.empty() || date > business_date) {
-        deliveries.push_back({name, owner, date});
+        const std::optional<std::string> pruned_date = context.log.ReadState(
+            [&](const LogState& state) { return state.FindPrunedDate(name, owner, business_date); });
+        deliveries.push_back({name, owner, date, std::nullopt,
+                              pruned_date && std::cmp_less_equal(business_day - ParseIsoDate(*pruned_date),
+                                                                 table.max_age_days)});
       } else if (const uint64_t age = business_day - ParseIsoDate(date); age > table.max_age_days) {
         deliveries.push_back({name, owner, date, age - table.max_age_days});
       }
@@ -66,10 +93,37 @@ std::vector<MissingDelivery> ListMissingDeliveries(const CoordinatorContext& con
   return deliveries;
 }
 
-std::set<std::string> ListDatedRequestTables(const Federation& federation, const BatchRequest& request) {
+DecidingQueries SelectDecidingQueries(const CoordinatorContext& context, const BatchRequest& request) {
   QueryArguments arguments = request.arguments;
   arguments.emplace("as_of", request.business_date);
-  return ListRequestedTables(federation, request.queries, arguments);
+  const std::string recipient = ResolveRecipient(context.federation, request.recipient);
+  std::mutex mutex;
+  DecidingQueries approved_queries;
+  DecidingQueries all_queries;
+  const auto add_query = [&](size_t index) {
+    BatchQuery query{.sql = request.queries[index].sql};
+    const bool is_refused =
+        CatchRefusal([&] {
+          if (const std::optional<QueryTemplate> query_template = ParseTemplate(query.sql)) {
+            query.template_id = query_template->ComputeId();
+            query_template->SelectArguments(arguments);
+          }
+        }).has_value();
+    const std::string hash = ComputeApprovalHash(query);
+    const std::set<std::string> tables =
+        ListRequestedTables(context.federation, {request.queries[index]}, arguments);
+    const bool is_approved =
+        !is_refused && !tables.empty() && HasAllApprovals(context, request, recipient, hash, tables);
+    const std::scoped_lock lock(mutex);
+    const auto add_to = [&](DecidingQueries& queries) {
+      queries.tables.insert(tables.begin(), tables.end());
+      queries.approval_hashes.push_back(hash);
+    };
+    add_to(all_queries);
+    if (is_approved) add_to(approved_queries);
+  };
+  RunInParallel(request.queries.size(), add_query, kMaxIsolatedCallsPerRequest);
+  return approved_queries.approval_hashes.empty() ? all_queries : approved_queries;
 }
 
 std::vector<std::string> ListMissingInputs(const CoordinatorContext& context, const BatchRequest& request,
@@ -77,7 +131,7 @@ std::vector<std::string> ListMissingInputs(const CoordinatorContext& context, co
   auto missing_by_table = GroupMissingInputsByTable(context, batch);
   std::vector<std::string> missing;
   if (missing_by_table.empty()) return missing;
-  for (const std::string& table : ListDatedRequestTables(context.federation, request))
+  for (const std::string& table : SelectDecidingQueries(context, request).tables)
     std::ranges::move(missing_by_table[table], std::back_inserter(missing));
   return missing;
 }

@@ -15,6 +15,7 @@ struct MissingDelivery {
   std::string owner;
   std::string delivered_date;          // of the selected snapshot; may be empty
   std::optional<uint64_t> stale_days;  // its age beyond max_age_days, if it precedes the business date
+  bool is_pruned = false;              // its owner has delivered it, and has pruned it since
 };
 std::string DescribeMissingDelivery(const MissingDelivery& delivery);
 
@@ -25,10 +26,16 @@ std::vector<MissingDelivery> ListMissingDeliveries(const CoordinatorContext& con
                                                    const SnapshotVersions& versions,
                                                    const std::set<std::string>& absent_owners);
 
-// ListRequestedTables, with the business date as the default of $as_of.
-std::set<std::string> ListDatedRequestTables(const Federation& federation, const BatchRequest& request);
+// The queries of `request` that decide which deliveries it needs. A query that is refused whatever the
+// deliveries are, since it has invalid arguments or lacks an owner's approval, is left out, unless all are.
+struct DecidingQueries {
+  std::set<std::string> tables;  // as of ListRequestedTables
+  std::vector<std::string> approval_hashes;
+};
+DecidingQueries SelectDecidingQueries(const CoordinatorContext& context, const BatchRequest& request);
 
-// One phrase for each missing delivery of `batch` that the queries of `request` read, except its stale parts.
+// One phrase for each missing delivery of `batch` that the deciding queries of `request` read, except its
+// stale parts.
 std::vector<std::string> ListMissingInputs(const CoordinatorContext& context, const BatchRequest& request,
                                            const BatchRecord& batch);
 

@@ -1,0 +1,8 @@
+# Bug 698: one approval covered two lists of the recipient
+
+- **Found by** an independent test of disclosure, by a model.
+- **Symptom.** The first answer read a list that was added after the approval. The next read the list of the approval's time, and their difference was one customer's exposure.
+- **Cause.** `CheckFixedInputs` always admitted the snapshot that was the latest at the approval. A repeated old run also made its list the current one again.
+- **Fix.** From format 5 on, an approval covers the snapshot of the last earlier answer, and one step to another. Repetitions do not count as the latest run.
+- **Test.** `controlled_inputs.return_to_approved_snapshot`, `two_known_snapshots` and `repetition_reopens_no_snapshot`.
+- **Cost.** Running two business dates with different tables of the recipient takes a second approval, or `--allow-changing`.

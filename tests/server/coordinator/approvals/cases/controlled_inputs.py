@@ -1,0 +1,191 @@
+"""Nobody who receives rows gets a second answer on inputs that it changed, without the owners' consent."""
+
+from support import ALLOW_ROWS, Federation, check_condition, check_success, is_refusal, wait_until
+
+BANKS = ("b", "c", "d")
+SCHEMA = """
+CREATE TABLE loans (bank VARCHAR NOT NULL, borrower BIGINT NOT NULL, amount INTEGER NOT NULL);
+CREATE TABLE watched (borrower BIGINT NOT NULL);
+CREATE TABLE parents (borrower BIGINT NOT NULL, parent BIGINT NOT NULL);
+"""
+TABLES = """
+[tables.loans]
+owners = ["b", "c", "d"]
+owner_column = {{ name = "bank", values = {{ b = "b", c = "c", d = "d" }} }}
+keys = [["borrower"]]
+{rules}
+[tables.watched]
+public = true
+publisher = "a"
+unique = [["borrower"]]
+[tables.parents]
+public = true
+publisher = "b"
+unique = [["borrower"]]
+"""
+WATCHED_SQL = "SELECT sum(amount) FROM loans JOIN watched USING (borrower)"
+FEEDBACK_SQL = """
+WITH own AS (SELECT bank, parent, sum(amount) AS x FROM loans JOIN parents USING (borrower) GROUP BY ALL)
+SELECT bank AS feedback_recipient, parent, total
+FROM own JOIN (SELECT parent, sum(x) AS total FROM own GROUP BY parent) USING (parent)"""
+CHANGE = "another snapshot of"
+
+
+def deliver_loans(federation, amount="100 + i"):
+    for bank in BANKS:
+        select = f"SELECT '{bank}' AS bank, i AS borrower, {amount} AS amount FROM range(100) numbers(i)"
+        federation.load_table(bank, "loans", select)
+
+
+def publish_watched(federation, count):
+    federation.load_table("a", "watched", f"SELECT i AS borrower FROM range({count}) numbers(i)")
+    return federation.get_latest_snapshot("a", "watched")["version"]
+
+
+def publish_parents(federation, last_parent):
+    parent = f"CASE WHEN i = 99 THEN {last_parent} ELSE i END"
+    federation.load_table(
+        "b", "parents", f"SELECT i AS borrower, {parent} AS parent FROM range(100) numbers(i)"
+    )
+
+
+def start_banks(federation, rules=""):
+    path = federation.directory / federation.write_policy(SCHEMA, TABLES.format(rules=rules), "abcd")
+    path.write_text(path.read_text().replace('recipients = ["a"]', 'recipients = ["a", "b", "c", "d"]'))
+    options = f"--federation {path.name} --workers 1 --threads 2 --memory-mib 1024".split()
+    check_success(federation.run_command("dev", "up", *options), "`dev up`")
+    deliver_loans(federation)
+
+
+def approve_sql(federation, sql, *terms):
+    """Approves report.sql with `terms` alone."""
+    query_file = federation.write_file("report.sql", sql)
+    with federation.use_default_terms():
+        for bank in BANKS:
+            result = federation.run_command("approve", query_file, "--recipient=a", *terms, organization=bank)
+            check_success(result, "`approve`")
+
+
+def run_report(federation, *options):
+    return federation.run_query("report.sql", "--recipient=a", *options)
+
+
+def check_refusal(result, pattern):
+    check_condition(is_refusal(result, pattern), f"a refusal with {pattern!r}", result)
+
+
+def case_return_to_approved_snapshot(federation: Federation) -> None:
+    """Once the first answer has read a later list, the approval does not cover the one that it knew."""
+    start_banks(federation)
+    approved_version = publish_watched(federation, 50)
+    approve_sql(federation, WATCHED_SQL, "--allow-detail")
+    publish_watched(federation, 51)
+    check_success(run_report(federation), "the first run")
+    deliver_loans(federation)
+    check_refusal(run_report(federation, "--snapshot", approved_version), CHANGE)
+
+
+def case_two_known_snapshots(federation: Federation) -> None:
+    """One approval does not cover two lists that both preceded it."""
+    start_banks(federation)
+    first_version = publish_watched(federation, 50)
+    publish_watched(federation, 51)
+    approve_sql(federation, WATCHED_SQL, "--allow-detail")
+    check_success(run_report(federation, "--snapshot", first_version), "the first run")
+    deliver_loans(federation)
+    check_refusal(run_report(federation), CHANGE)
+
+
+def case_repetition_reopens_no_snapshot(federation: Federation) -> None:
+    """Repeating an old answer neither makes its list current again, nor blocks the current one."""
+    start_banks(federation)
+    old_list = ["--snapshot", publish_watched(federation, 50)]
+    old_loans = [f"--snapshot={federation.get_latest_snapshot(bank, 'loans')['version']}" for bank in BANKS]
+    approve_sql(federation, WATCHED_SQL, "--allow-detail")
+    check_success(run_report(federation), "the first run")
+    publish_watched(federation, 51)
+    deliver_loans(federation)
+    approve_sql(federation, WATCHED_SQL, "--allow-detail")
+    check_success(run_report(federation), "the run on the new list")
+    check_success(run_report(federation, *old_list, *old_loans), "the repetition")
+    deliver_loans(federation)
+    check_refusal(run_report(federation, *old_list), CHANGE)
+    check_success(run_report(federation), "the next run on the new list")
+
+
+def check_republished_table(federation, row_count):
+    start_banks(federation)
+    publish_watched(federation, row_count)
+    approve_sql(federation, WATCHED_SQL, "--allow-detail")
+    check_success(run_report(federation), "the first run")
+    publish_watched(federation, row_count)
+    check_success(run_report(federation), "the run on equal rows")
+    deliver_loans(federation)
+    check_success(run_report(federation), "the next night's run")
+    publish_watched(federation, row_count + 1)
+    check_refusal(run_report(federation), CHANGE)
+
+
+def case_equal_small_public_table(federation: Federation) -> None:
+    """A public table that is added again with the same rows has not changed."""
+    check_republished_table(federation, 50)
+
+
+def case_equal_large_public_table(federation: Federation) -> None:
+    """Nor has one whose rows are in segments."""
+    check_republished_table(federation, 300_000)
+
+
+def case_feedback_recipient_publishes_input(federation: Federation) -> None:
+    """A bank that changes its table needs the others' consent, which permits one more run."""
+
+    def submit_report(batch_id):
+        options = ["--recipient=a", "--batch-id", batch_id]
+        return federation.run_command("submit", "report.sql", *options, organization="b")
+
+    terms = ["--allow-detail", "--allow-few-owners"]
+    start_banks(federation)
+    publish_parents(federation, 99)
+    approve_sql(federation, FEEDBACK_SQL, *terms)
+    check_success(submit_report("first"), "the first run")
+    publish_parents(federation, 5)
+    check_refusal(submit_report("second"), "not approved by c, d for a second answer .* which b controls")
+    approve_sql(federation, FEEDBACK_SQL, *terms)
+    check_success(submit_report("third"), "the run after the consent")
+    publish_parents(federation, 6)
+    deliver_loans(federation)
+    check_refusal(submit_report("fourth"), f"{CHANGE} parents")
+    approve_sql(federation, FEEDBACK_SQL, *terms, "--allow-changing=parents")
+    publish_parents(federation, 7)
+    check_success(submit_report("fifth"), "the run under --allow-changing")
+
+
+def case_withheld_run_opens_no_superseded_snapshot(federation: Federation) -> None:
+    """A superseded snapshot needs `approve --snapshot`, also if a guarded run on it was withheld."""
+    sql = "SELECT sum(amount) FROM loans"
+    start_banks(federation)
+    deliver_loans(federation, amount="0")
+    federation.load_table("c", "loans", "SELECT 'c' AS bank, 1::BIGINT AS borrower, 777 AS amount")
+    version = federation.get_latest_snapshot("c", "loans")["version"]
+    approve_sql(federation, sql)
+    check_refusal(run_report(federation), "withheld")
+    federation.load_table("c", "loans", "SELECT 'c' AS bank, 1::BIGINT AS borrower, 0 AS amount")
+    approve_sql(federation, sql, "--allow-detail")
+    check_refusal(run_report(federation, "--snapshot", version), "superseded snapshot")
+
+
+def case_removal_of_row_level_release(federation: Federation) -> None:
+    """An approval whose terms rested on `allow_row_level_release` ends with that setting."""
+    start_banks(federation, ALLOW_ROWS)
+    publish_watched(federation, 50)
+    approve_sql(federation, WATCHED_SQL)
+    check_success(run_report(federation), "the first run")
+    check_success(federation.run_command("policy", "show", "-o", "changed"), "`policy show`")
+    path = federation.directory / "changed/federation.toml"
+    path.write_text(path.read_text().replace(ALLOW_ROWS, ""))
+    for organization in "abcd":
+        check_success(federation.run_command("policy", "accept", path, organization=organization), "the vote")
+    has_ended = wait_until(
+        lambda: "outdated" in federation.run_command("approvals", organization="c").stdout, 90
+    )
+    check_condition(has_ended, "an outdated approval", "a standing one")
