@@ -20,7 +20,9 @@ A `DOUBLE` sum had to equal DuckDB's in some order of its rows (`rounding_sensit
 
 An average divides before its one rounding, so the average of equal values is that value.
 
-## The tolerance that remains
+## The tolerance of release 0.3.0
+
+It caused four wrong answers, and [was removed](bugs/bug_625_large_quotient_sum.md).
 
 A rounded quotient that reads both sides of a join cannot be factored. `sum(amount / probability)` in the table below costs 311 GB by the definition and 0.8 GB as
 `amount * (1 / probability)`, and across a many-to-many join it is refused. Such reports were accepted before. So `relax_terms` and `hoist_denominators` skip roundings within the terms

@@ -151,23 +151,6 @@ class BatchCompiler {
     if (options_.guarded_queries.contains(query.name)) throw UserError(FormatDetailRefusal(query.detail));
   }
 
-  // The query without the optional orders of its calls, unless the release policy refuses that.
-  std::optional<Query> ImportUnorderedVariant(size_t index) {
-    if (queries_[index].feedback) return std::nullopt;
-    std::optional<Query> variant;
-    const auto import_variant = [&] {
-      variant =
-          ImportUnruledQuery(database_, catalog_, bound_queries_[index], /*keeps_optional_orders=*/false);
-      const PlanPtr unruled_root = variant->root;
-      variant->root = ApplyDisclosureRules(unruled_root, catalog_.federation, database_);
-      CheckReleasePolicy(*variant, options_.recipient, catalog_);
-      if (options_.guarded_queries.contains(queries_[index].name))
-        variant = GuardAggregates(*variant, unruled_root, options_.recipient, searches_[index]->GetAnalyzer())
-                      .query;
-    };
-    return CatchRefusal(import_variant) ? std::nullopt : variant;
-  }
-
   void SetOutputColumns(size_t index, std::vector<OutputColumn> columns) {
     for (size_t column = 0; column < columns.size(); ++column)
       columns[column].is_nan_negative = negative_nan_outputs_[index].at(column);
@@ -213,9 +196,7 @@ class BatchCompiler {
       // Whether a query is refused must not depend on the rest of the batch.
       const bool searches = !options_.decision_seed && !is_replay_;
       if (searches) search.ImprovePlan(trial.refusal ? KeyListUses() : key_list_uses);
-      if (trial.refusal && searches)
-        search.TryFallbackPlans(InheritsAnswerOrder(bound_queries_[index]), ImportUnorderedVariant(index));
-      if (trial.refusal) throw UserError(*trial.refusal);
+      if (trial.refusal) throw UserError(search.DescribeRefusal());
     });
     // A query pays more for a key list that other queries have stopped using.
     const KeyListUses final_uses = CountKeyListUses();
@@ -295,7 +276,7 @@ BatchPlan CompileBatch(const Catalog& catalog, const std::vector<QueryText>& que
   max_task_rows = (max_task_rows + options.sort_divisor - 1) / options.sort_divisor;
   if (!results.alternatives.empty()) {
     BatchPlan plan = BatchCompiler(batch_catalog, options, results.alternatives).Compile(queries);
-    // Only a search tries the fallback plans of a refused query.
+    // Only a search tries the alternatives of a refused query.
     if (plan.hash == results.plan_hash &&
         std::ranges::none_of(plan.queries, [](const QueryPlan& query) { return query.refusal.has_value(); }))
       return plan;

@@ -5,6 +5,20 @@
 namespace tercet {
 namespace {
 
+ExpressionPtr SetUnrounded(const ExpressionPtr& operation, bool is_unrounded = true) {
+  if (operation->is_unrounded == is_unrounded) return operation;
+  auto result = std::make_shared<Expression>(*operation);
+  result->is_unrounded = is_unrounded;
+  return result;
+}
+
+// Marks the cast to DOUBLE of an integer or DECIMAL that is a factor, a dividend or a product. Any other is
+// rounded, so that x - avg(x) is 0 for a single x.
+ExpressionPtr MarkCast(const ExpressionPtr& cast, bool is_factor) {
+  const ExpressionPtr number = FindCastOperand(cast);
+  return number && (is_factor || IsCallOf(number, {Function::kMultiply})) ? SetUnrounded(cast) : cast;
+}
+
 ExpressionPtr MarkTerm(const ExpressionPtr& term, bool is_factor = false) {
   if (term->type != kDoubleType || GetColumns(term).empty()) return term;
   if (term->kind == ExpressionKind::kCast) return MarkCast(term, is_factor);
@@ -37,22 +51,10 @@ void MarkUnroundedArithmetic(AggregateCall& call) {
   }
 }
 
-ExpressionPtr MarkCast(const ExpressionPtr& cast, bool is_factor) {
-  const ExpressionPtr number = FindCastOperand(cast);
-  return number && (is_factor || IsCallOf(number, {Function::kMultiply})) ? SetUnrounded(cast) : cast;
-}
-
 bool IsSelectedResult(const ExpressionPtr& expression, size_t index) {
   if (expression->kind == ExpressionKind::kCase)
     return index % 2 == 1 || index + 1 == expression->arguments.size();
   return IsCallOf(expression, {Function::kCoalesce});
-}
-
-ExpressionPtr SetUnrounded(const ExpressionPtr& operation, bool is_unrounded) {
-  if (operation->is_unrounded == is_unrounded) return operation;
-  auto result = std::make_shared<Expression>(*operation);
-  result->is_unrounded = is_unrounded;
-  return result;
 }
 
 }  // namespace tercet

@@ -13,12 +13,8 @@ bool HasExactTerms(const AggregateCall& call);
 // Marks the +, -, * and divisions by a constant at the top of each such argument, also within CASE and
 // COALESCE. Marks the cast of an exact number that is a whole argument of a moment.
 void MarkUnroundedArithmetic(AggregateCall& call);
-// Marks the cast to DOUBLE of an integer or DECIMAL that is a factor, a dividend or a product. Any other is
-// rounded, so that x - avg(x) is 0 for a single x.
-ExpressionPtr MarkCast(const ExpressionPtr& cast, bool is_factor);
 
 // True if argument `index` is a possible result of `expression`, a CASE or COALESCE.
 bool IsSelectedResult(const ExpressionPtr& expression, size_t index);
-ExpressionPtr SetUnrounded(const ExpressionPtr& operation, bool is_unrounded = true);
 
 }  // namespace tercet

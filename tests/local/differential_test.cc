@@ -8,10 +8,7 @@
 namespace tercet {
 namespace {
 
-class DifferentialTest : public ::testing::TestWithParam<uint64_t> {};
-
-TEST_P(DifferentialTest, MatchesDuckDb) {
-  const Scenario scenario = GenerateScenario(GetParam(), GetDefaultKind(GetParam()));
+void ExpectReferenceAnswers(const Scenario& scenario) {
   const std::vector<QueryOutcome> outcomes = RunScenario(scenario);
   for (size_t index = 0; index < outcomes.size(); ++index) {
     const auto& [verdict, detail] = outcomes[index];
@@ -22,6 +19,23 @@ TEST_P(DifferentialTest, MatchesDuckDb) {
   EXPECT_GE(std::ranges::count(outcomes, Verdict::kEqual, &QueryOutcome::verdict), kScenarioQueryCount / 2);
 }
 
+class DifferentialTest : public ::testing::TestWithParam<uint64_t> {};
+
+TEST_P(DifferentialTest, MatchesDuckDb) {
+  ExpectReferenceAnswers(GenerateScenario(GetParam(), GetDefaultKind(GetParam())));
+}
+
+class DifferentialTermsTest : public ::testing::TestWithParam<uint64_t> {};
+
+TEST_P(DifferentialTermsTest, KeepsCastsAndRoundings) {
+  ExpectReferenceAnswers(GenerateScenario(GetParam(), ScenarioKind::kTerms));
+}
+
+TEST(DifferentialOrderTest, KeepsOrdersOrRefusesAboveALimit) {
+  ExpectReferenceAnswers(GenerateScenario(/*seed=*/0, ScenarioKind::kOrder));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, DifferentialTermsTest, ::testing::Range<uint64_t>(0, 4));
 INSTANTIATE_TEST_SUITE_P(Seeds, DifferentialTest, ::testing::Range<uint64_t>(0, 6));
 INSTANTIATE_TEST_SUITE_P(InvariantSeeds, DifferentialTest, ::testing::Values(8, 9, 18, 19));
 

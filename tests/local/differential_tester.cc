@@ -159,11 +159,10 @@ int main(int argc, char** argv) {
   app.add_flag("--warm-cache", options.warms_cache,
                "Use the distributed runtime, and run each query in an earlier batch too");
   using enum tercet::ScenarioKind;
-  const std::map<std::string, tercet::ScenarioKind> kinds = {{"secret", kSecret},
-                                                             {"one-owner", kOneOwner},
-                                                             {"large", kLarge},
-                                                             {"invariant", kInvariant},
-                                                             {"cached-index", kCachedIndex}};
+  const std::map<std::string, tercet::ScenarioKind> kinds = {
+      {"secret", kSecret},       {"one-owner", kOneOwner},       {"large", kLarge},
+      {"invariant", kInvariant}, {"cached-index", kCachedIndex}, {"terms", kTerms},
+      {"order", kOrder}};
   app.add_option("--kind", options.kind, "Of every seed; by default, 6 of 10 seeds are secret")
       ->transform(CLI::CheckedTransformer(kinds));
   app.add_option("--query", options.query_index, "Run only the query with this index")

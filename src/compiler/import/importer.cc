@@ -47,30 +47,11 @@ BoundQuery BindQuery(PublicDatabase& database, const Federation& federation, con
   return bound;
 }
 
-bool InheritsAnswerOrder(const BoundQuery& bound) {
-  std::map<uint64_t, const importer::Json*> ctes;
-  for (const importer::Json* node = bound.plan.get();;) {
-    const importer::Json& type = node->at("type");
-    if (type == "LOGICAL_PROJECTION") {
-      node = &node->at("children").at(0);
-    } else if (type == "LOGICAL_MATERIALIZED_CTE") {
-      ctes[node->at("table_index").get<uint64_t>()] = &node->at("children").at(0);
-      node = &node->at("children").at(1);
-    } else if (type == "LOGICAL_CTE_REF") {
-      node = ctes.at(node->at("cte_index").get<uint64_t>());
-    } else {
-      return type != "LOGICAL_ORDER_BY" && type != "LOGICAL_LIMIT";
-    }
-  }
-}
-
-Query ImportUnruledQuery(PublicDatabase& database, const Catalog& catalog, const BoundQuery& bound,
-                         bool keeps_optional_orders) {
+Query ImportUnruledQuery(PublicDatabase& database, const Catalog& catalog, const BoundQuery& bound) {
   Query query{.column_names = bound.column_names};
   try {
     PlanAnalyzer analyzer(catalog, database);
-    query.root = importer::OperatorImporter(database, catalog.federation, analyzer)
-                     .ImportPlan(*bound.plan, keeps_optional_orders);
+    query.root = importer::OperatorImporter(database, catalog.federation, analyzer).ImportPlan(*bound.plan);
   } catch (const importer::Json::exception& error) {
     RefuseShape(error);
   }
@@ -79,9 +60,8 @@ Query ImportUnruledQuery(PublicDatabase& database, const Catalog& catalog, const
   return query;
 }
 
-Query ImportQuery(PublicDatabase& database, const Catalog& catalog, const BoundQuery& bound,
-                  bool keeps_optional_orders) {
-  Query query = ImportUnruledQuery(database, catalog, bound, keeps_optional_orders);
+Query ImportQuery(PublicDatabase& database, const Catalog& catalog, const BoundQuery& bound) {
+  Query query = ImportUnruledQuery(database, catalog, bound);
   query.root = ApplyQueryRules(query, catalog, database);
   return query;
 }

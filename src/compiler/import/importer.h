@@ -26,20 +26,13 @@ struct BoundQuery {
 // tells whether it is supported.
 BoundQuery BindQuery(PublicDatabase& database, const Federation& federation, const std::string& sql);
 
-// True if the answer can get an order only from a subquery below a filter, a window or a join.
-bool InheritsAnswerOrder(const BoundQuery& bound);
-
 // The plan has no subqueries, CTEs, grouping sets, right joins or constant subexpressions, and its columns
 // are not pruned. `database` must have been created from `catalog`. Throws UserError, naming the cause
 // and the fix, unless `sql` is one supported SELECT statement (docs/sql.md).
 // The plan enforces the tables' disclosure rules. `catalog` needs a snapshot of each table that `sql` reads.
 Query ImportQuery(PublicDatabase& database, const Catalog& catalog, const std::string& sql);
-// Without `keeps_optional_orders`, any_value and UNION ALL ignore the order of their inputs, and each call
-// breaks its ties alone.
-Query ImportQuery(PublicDatabase& database, const Catalog& catalog, const BoundQuery& bound,
-                  bool keeps_optional_orders = true);
+Query ImportQuery(PublicDatabase& database, const Catalog& catalog, const BoundQuery& bound);
 // The same before ApplyDisclosureRules. It is for analyses, and must not run.
-Query ImportUnruledQuery(PublicDatabase& database, const Catalog& catalog, const BoundQuery& bound,
-                         bool keeps_optional_orders = true);
+Query ImportUnruledQuery(PublicDatabase& database, const Catalog& catalog, const BoundQuery& bound);
 
 }  // namespace tercet

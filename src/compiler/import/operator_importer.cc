@@ -125,8 +125,7 @@ void SelectFirstValue(PlanAnalyzer& analyzer, Window& window, const Relation& in
 
 }  // namespace
 
-PlanPtr OperatorImporter::ImportPlan(const Json& json, bool keeps_optional_orders) {
-  keeps_optional_orders_ = keeps_optional_orders;
+PlanPtr OperatorImporter::ImportPlan(const Json& json) {
   unread_calls_ = ListUnreadCalls(json, federation_);
   Relation result = ImportOperator(json);
   result.plan = RestoreOrder(result);
@@ -297,16 +296,13 @@ Relation OperatorImporter::ImportAggregate(const Json& json) {
   PlanPtr rows = RemoveOrder(input.plan);
   const bool is_ordered = std::ranges::none_of(
       json.at("expressions"), [](const Json& call) { return IsSubqueryCheck(call, "count_star"); });
-  std::vector<std::vector<SortKey>> tie_breakers(json.at("expressions").size());
-  if (keeps_optional_orders_)
-    tie_breakers = ListCommonTieBreakers(builder_.GetAnalyzer(), input, ListCommonGroups(grouping),
-                                         json.at("expressions"), unread_calls_, importer);
+  const std::vector<std::vector<SortKey>> tie_breakers =
+      ListCommonTieBreakers(builder_.GetAnalyzer(), input, ListCommonGroups(grouping), json.at("expressions"),
+                            unread_calls_, importer);
   std::vector<ImportedAggregate> aggregates;
   for (const Json& call : json.at("expressions")) {
     std::vector<SortKey> order = is_ordered ? input.order : std::vector<SortKey>();
-    if ((!keeps_optional_orders_ || input.order_source == OrderSource::kUnion) &&
-        call.at("name") == "any_value")
-      order.clear();
+    if (input.order_source == OrderSource::kUnion && call.at("name") == "any_value") order.clear();
     if (!order.empty()) {
       order = GetOrderWithinGroups(
           builder_.GetAnalyzer(), input, ListCommonGroups(grouping),
@@ -457,11 +453,7 @@ Relation OperatorImporter::ImportSetOperation(const Json& json) {
       RefuseConstruct("a set operation on the result of list() and another kind of list",
                       "cast both to VARCHAR");
   }
-  if (is_ordered) {
-    Relation result = ConcatenateInOrder(builder_, children);
-    if (!keeps_optional_orders_ && result.order_source == OrderSource::kUnion) result.order.clear();
-    return result;
-  }
+  if (is_ordered) return ConcatenateInOrder(builder_, children);
   if (json.at("type") == "LOGICAL_UNION") {
     const PlanPtr all_rows = builder_.AddUnion(std::move(inputs));
     return MakeRelation(keeps_duplicates ? all_rows : RemoveDuplicates(builder_, all_rows));

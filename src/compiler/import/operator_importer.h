@@ -17,7 +17,7 @@ class OperatorImporter {
       : database_(database), federation_(federation), builder_(analyzer) {}
 
   // Throws UserError for a construct outside the allow-list.
-  PlanPtr ImportPlan(const Json& json, bool keeps_optional_orders);
+  PlanPtr ImportPlan(const Json& json);
 
  private:
   // What a filter above an operator requires of its rows.
@@ -63,7 +63,6 @@ class OperatorImporter {
   std::vector<CorrelationDomain> domains_;  // of the enclosing correlated subqueries, innermost last
   std::set<const Json*> unread_calls_;
   size_t domain_count_ = 0;
-  bool keeps_optional_orders_ = true;
 };
 
 // True if the operators of the correlated subquery `json` show that it has at most one row for each outer

@@ -124,9 +124,9 @@ void RankUnshareableOrder(PlanBuilder& builder, Relation& relation) {
   const auto is_unshareable = [](const SortKey& key) {
     return key.expression->type.kind == TypeKind::kOther;
   };
-  if (std::ranges::none_of(relation.order, is_unshareable) || HasPlaceholder(relation.plan) ||
-      builder.GetAnalyzer().GetPlacement(relation.plan).placement != Placement::kPublic)
-    return;
+  if (std::ranges::none_of(relation.order, is_unshareable) || HasPlaceholder(relation.plan)) return;
+  const NodePlacement& placement = builder.GetAnalyzer().GetPlacement(relation.plan);
+  if (placement.placement == Placement::kSecret || placement.owners.size() > 1) return;
   relation.plan = builder.AddWindow(
       relation.plan, {.order = relation.order, .calls = {{.call = {Function::kRank}}}}, {kBigintType});
   relation.order = {{MakeColumn(relation.plan->columns.back())}};

@@ -22,8 +22,8 @@ Relation MakeListing(PlanPtr plan);
 Relation ConcatenateInOrder(PlanBuilder& builder, const std::vector<Relation>& branches);
 // `listing.plan` with the keys of its order as the first columns, which break the ties of a window first.
 PlanPtr MoveOrderKeysFirst(PlanBuilder& builder, const Relation& listing);
-// If `relation` is public and a key of its order has a type that cannot be shared, orders it by a rank
-// instead.
+// If `relation` is public or has one owner, and a key of its order has a type that cannot be shared, orders
+// it by a rank instead.
 void RankUnshareableOrder(PlanBuilder& builder, Relation& relation);
 // The order of `input`, or none if it cannot affect a call on `value` within each of `groups`.
 // `value` may be null.

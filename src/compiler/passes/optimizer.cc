@@ -55,7 +55,6 @@
 #include "compiler/passes/numeric/double_sums.h"
 #include "compiler/passes/numeric/hoist_denominators.h"
 #include "compiler/passes/numeric/place_real_expressions.h"
-#include "compiler/passes/numeric/relax_terms.h"
 #include "compiler/passes/numeric/solve_comparisons.h"
 #include "compiler/passes/numeric/split_wide_sums.h"
 #include "compiler/passes/placement/defer_filters.h"
@@ -139,8 +138,6 @@ constexpr std::array kPasses = {
     kPushFilters,
     kInline,
     // Sums of DOUBLEs become sums of integers, which the later passes may reorder, split and factor.
-    Pass{"hoist_denominators", HoistSumDenominators},
-    Pass{"relax_terms", RelaxTerms},
     Pass{"expand_double_sums", ExpandDoubleSums, PassKind::kRequired, kNormalization},
     // Give equivalent phrasings one form.
     kExposeOwners,

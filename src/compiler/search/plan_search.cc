@@ -3,13 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <ranges>
 
-#include "compiler/import/ordering.h"
-#include "compiler/passes/numeric/relax_terms.h"
+#include "compiler/search/refusal_note.h"
 #include "plan/analysis/dependency_graph.h"
 #include "plan/canonical_plan.h"
-#include "plan/unrounded_arithmetic.h"
 
 namespace tercet {
 namespace {
@@ -88,46 +85,8 @@ void PlanSearch::ImprovePlan(const KeyListUses& key_list_uses) {
   }
 }
 
-void PlanSearch::TryFallbackPlans(bool is_order_optional, const std::optional<Query>& variant) {
-  if (best_.refusal && is_order_optional && IsOrdered(imported_.root)) {
-    Query unordered = imported_;
-    unordered.root = importer::RemoveOrder(imported_.root);
-    RestartSearch(std::move(unordered));
-  }
-  if (best_.refusal && variant && GetFingerprint(variant->root) != GetFingerprint(imported_.root))
-    RestartSearch(*variant);
-  if (best_.refusal) ExplainRoundedTerms();
-}
-
-void PlanSearch::ExplainRoundedTerms() {
-  const auto has_exact_terms = [](const PlanPtr& node) {
-    return std::ranges::any_of(ListCalls(node) | std::views::keys, HasExactTerms);
-  };
-  if (std::ranges::none_of(ListNodes(imported_.root), has_exact_terms)) return;
-  PassCache pass_cache;
-  if (RunTrial(analyzer_, imported_, read_columns_, options_, {{kRelaxAllTerms, 1}}, nullptr, pass_cache)
-          .refusal)
-    return;
-  best_.refusal =
-      "a regression, skewness or kurtosis, or a DOUBLE sum or average that is rounded, cast, compared, "
-      "ordered, "
-      "added or subtracted, or such a variance, needs each term separately if the term is rounded after it "
-      "combines both sides of a join; write its arithmetic inside the aggregate, and x * (1 / y) for x / y, "
-      "or round in the client. As written, " +
-      best_.refusal.value();
-}
-
-void PlanSearch::RestartSearch(Query query) {
-  std::swap(imported_, query);
-  pass_cache_.clear();
-  tried_changes_.clear();
-  failure_counts_.clear();
-  Trial refused =
-      std::exchange(best_, RunTrial(analyzer_, imported_, read_columns_, options_, {}, nullptr, pass_cache_));
-  ImprovePlan({});
-  if (!best_.refusal) return;
-  best_ = std::move(refused);
-  imported_ = std::move(query);
+std::string PlanSearch::DescribeRefusal() const {
+  return best_.refusal.value() + GetRefusalNote(imported_.root);
 }
 
 void PlanSearch::RetryKeyDecisions(const KeyListUses& key_list_uses) {

@@ -30,23 +30,18 @@ class PlanSearch {
   // Runs trials until their Trial::work reaches a budget that depends on this query alone, or no alternative
   // is left.
   void ImprovePlan(const KeyListUses& key_list_uses);
-  // If the best trial is refused, searches again without the answer's order if `is_order_optional`, and for
-  // `variant`, which has another valid answer. Keeps the refusal unless one of these plans is accepted.
-  void TryFallbackPlans(bool is_order_optional, const std::optional<Query>& variant);
   // Repeats the rejected alternatives of key decisions, under other `key_list_uses`.
   void RetryKeyDecisions(const KeyListUses& key_list_uses);
 
   Trial& GetBestTrial() { return best_; }
+  // Requires that the best trial is refused. No plan with another meaning replaces it (I9).
+  std::string DescribeRefusal() const;
   // The fingerprints of the key lists of the best trial's indexes.
   std::set<std::string> ListKeyLists();
 
  private:
   using Change = std::pair<DecisionId, size_t>;
 
-  // Searches for a plan of `query`, and keeps it if it is accepted.
-  void RestartSearch(Query query);
-  // Extends the refusal if the query would be accepted with kRelaxAllTerms.
-  void ExplainRoundedTerms();
   uint64_t ComputeWorkBudget() const;
   std::optional<Change> FindNextChange() const;
   // Keeps `change` if it saves enough. Returns the work of its trial.

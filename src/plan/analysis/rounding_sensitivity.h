@@ -8,8 +8,6 @@
 
 namespace tercet {
 
-class PlanAnalyzer;
-
 // Calls `visit` on each sensitive subexpression in the operators of `root`. A value is sensitive if it
 // reaches a comparison, a key, an order, a cast, a rounding or a difference. It is insensitive if it reaches
 // the outputs only through products, quotients, roots, selections and aggregates of those kinds.
@@ -19,8 +17,5 @@ void VisitRoundingSensitiveExpressions(
 
 // The sensitive columns of all nodes of `root`.
 ColumnSet FindRoundingSensitiveColumns(const PlanPtr& root);
-// Those whose last bit must be one of DuckDB's. That excludes a sort key that the keys before it determine,
-// and a value that a call selects. Without `counts_zero_tests`, it also excludes a comparison with 0.
-ColumnSet FindDecidingColumns(const PlanPtr& root, PlanAnalyzer& analyzer, bool counts_zero_tests);
 
 }  // namespace tercet

@@ -17,7 +17,7 @@ const std::string kTotals =
     " FROM (SELECT is_urgent, patient_id, sum(cost) AS cost, max(cost) AS peak, sum(days) AS days, count(*) "
     "AS visits FROM visits GROUP BY ALL) ";
 
-// Its inputs exceed kMaxUnrelaxedRowCount.
+// Its inputs have more than 16,384 padded rows.
 PlanChecker& GetLargeChecker() {
   static PlanChecker checker("clinics", /*row_bound_factor=*/256);
   return checker;
@@ -26,7 +26,9 @@ PlanChecker& GetLargeChecker() {
 PlanPtr OptimizeAndCheck(PlanChecker& checker, const std::string& sql,
                          const std::set<std::string>& disabled_passes = {}) {
   PlanPtr plan = checker.Optimize(sql, disabled_passes).root;
-  EXPECT_TRUE(CompareWithReference({"clinics", "query", sql}, checker.Evaluate(plan)));
+  EXPECT_TRUE(
+      CompareWithReference({.data_set = "clinics", .name = "query", .sql = sql, .expects_defined_sums = true},
+                           checker.Evaluate(plan)));
   checker.ExpectSoundProperties(plan);
   return plan;
 }
@@ -52,13 +54,12 @@ std::vector<std::string> FindSecretCalls(const std::string& sql, Function functi
 }
 
 TEST(QuotientPassesTest, HoistsADenominatorThatTheGroupsDetermine) {
-  const std::string sql =
-      "SELECT sum(power(cost / (is_urgent::INTEGER + 2), 2)), max(days / is_urgent::INTEGER)" + kTotals +
-      "GROUP BY is_urgent";
+  const std::string sql = "SELECT min(2 * cost / (is_urgent::INTEGER + 2)), max(days / is_urgent::INTEGER)" +
+                          kTotals + "GROUP BY is_urgent";
   EXPECT_THAT(FindSecretCalls(sql, Function::kDivide, {}, GetLargeChecker()), ElementsAre("Project"));
   EXPECT_THAT(FindSecretCalls(sql, Function::kDivide, {"hoist_denominators"}, GetLargeChecker()),
               ElementsAre("Aggregate"));
-  EXPECT_THAT(FindSecretCalls("SELECT sum(cost / visits)" + kTotals + "GROUP BY is_urgent", Function::kDivide,
+  EXPECT_THAT(FindSecretCalls("SELECT max(cost / visits)" + kTotals + "GROUP BY is_urgent", Function::kDivide,
                               {}, GetLargeChecker()),
               ElementsAre("Aggregate"));
 }
@@ -100,15 +101,12 @@ TEST(QuotientPassesTest, SumsInFixedPointWithAnyExponents) {
     EXPECT_THAT(FindSecretCalls(output + kTotals, Function::kToFixedPoint), ElementsAre("Aggregate"));
 }
 
-TEST(QuotientPassesTest, KeepsTheTermsOfASumWhoseLastBitMatters) {
+TEST(QuotientPassesTest, RoundsEachQuotientOfASum) {
   const std::string sum = "sum(cost / (is_urgent::INTEGER + 2))";
   const std::string source = " AS total" + kTotals + "GROUP BY is_urgent";
-  const std::string scaled = "SELECT 100 * " + sum + source;
-  EXPECT_THAT(FindSecretCalls(scaled, Function::kDivide, {}, GetLargeChecker()), ElementsAre("Project"));
-  EXPECT_THAT(FindSecretCalls(scaled, Function::kDivide), ElementsAre("Aggregate"));
-  const std::vector<std::string> queries = {"SELECT round(" + sum + ", 2)" + source,
-                                            "SELECT 1 - " + sum + source,
-                                            "SELECT " + sum + source + " ORDER BY 1"};
+  const std::vector<std::string> queries = {
+      "SELECT " + sum + source, "SELECT 100 * " + sum + source, "SELECT round(" + sum + ", 2)" + source,
+      "SELECT 1 - " + sum + source, "SELECT " + sum + source + " ORDER BY 1"};
   for (const std::string& sql : queries) {
     EXPECT_THAT(FindSecretCalls(sql, Function::kDivide, {}, GetLargeChecker()), ElementsAre("Aggregate"))
         << sql;
@@ -119,11 +117,12 @@ TEST(QuotientPassesTest, KeepsTheTermsOfASumWhoseLastBitMatters) {
 TEST(QuotientPassesTest, OwnersShareOneRowPerKey) {
   PlanAnalyzer& analyzer = GetLargeChecker().GetAnalyzer();
   for (const std::string call :
-       {"avg(100 * cost / birth_year)", "max(cost / (birth_year - 1980))", "sum(birth_year / cost)",
-        "round(sum(cost / 7), 2)", "sum(cost / birth_year * days)", "sum(days * birth_year / 100)",
-        "round(sum(days * birth_year / 100), 3)", "round(avg(cost / 7 * weight), 3)",
-        "round(sum((days / 7 - weight) * (days / 7 - weight)), 3)", "round(sum(cost * (1 / birth_year)), 3)",
-        "sum(pow(days - weight, 2))", "stddev(cost / 7)", "corr(cost / 7, days)"}) {
+       {"avg(100 * cost * (1 / birth_year))", "max(cost / (birth_year - 1980))",
+        "sum(birth_year * (1 / cost))", "round(sum(cost / 7), 2)", "sum(cost * (1 / birth_year) * days)",
+        "sum(days * birth_year / 100)", "round(sum(days * birth_year / 100), 3)",
+        "round(avg(cost / 7 * weight), 3)", "round(sum((days / 7 - weight) * (days / 7 - weight)), 3)",
+        "round(sum(cost * (1 / birth_year)), 3)", "sum((days - weight) * (days - weight))",
+        "stddev(cost / 7)", "corr(cost / 7, days)"}) {
     const PlanPtr plan =
         OptimizeAndCheck(GetLargeChecker(),
                          "SELECT " + call + " FROM visits JOIN patients USING (patient_id) GROUP BY region");
@@ -136,27 +135,18 @@ TEST(QuotientPassesTest, OwnersShareOneRowPerKey) {
   }
 }
 
-TEST(QuotientPassesTest, FactorsQuotientsBelowWindowsAndUnions) {
+TEST(QuotientPassesTest, RoundsQuotientsBelowWindowsAndUnions) {
   const std::string join = " FROM visits JOIN patients USING (patient_id)";
   const std::vector<std::string> sources = {
       "SELECT cost / sum(cost) OVER (PARTITION BY patient_id) AS term FROM visits",
 
       "SELECT cost / birth_year AS term" + join +
           " UNION ALL SELECT dose / 3 FROM prescriptions UNION ALL SELECT cost * birth_year / 7" + join};
-  PlanAnalyzer& analyzer = GetLargeChecker().GetAnalyzer();
   for (const std::string& source : sources) {
-    const PlanPtr plan = OptimizeAndCheck(GetLargeChecker(), "SELECT avg(term) FROM (" + source + ")");
-    int partial_count = 0;
-    for (const PlanPtr& node : ListNodes(plan)) {
-      const auto* aggregate = node->GetIf<Aggregate>();
-      const bool is_partial =
-          aggregate != nullptr && analyzer.GetPlacement(node).placement == Placement::kLocal;
-      if (!is_partial) continue;
-      ++partial_count;
-      const auto null_test_count = std::ranges::count(aggregate->groups, kBooleanType, &Expression::type);
-      EXPECT_LE(std::ssize(aggregate->groups) - null_test_count, 2) << source;
-    }
-    EXPECT_GE(partial_count, 2) << source;
+    EXPECT_THAT(
+        FindSecretCalls("SELECT avg(term) FROM (" + source + ")", Function::kDivide, {}, GetLargeChecker()),
+        testing::Not(IsEmpty()))
+        << source;
   }
 }
 

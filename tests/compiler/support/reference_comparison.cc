@@ -27,16 +27,6 @@ std::string GetReferenceSql(const SqlTestCase& test) {
   return reference::SubstituteDefinedAggregates(connection, test.sql);
 }
 
-// Strings are compared without a tolerance.
-RowSet FormatDoubles(RowSet rows) {
-  for (SqlRow& row : rows.rows) {
-    for (SqlValue& value : row) {
-      if (const auto* real = std::get_if<double>(&value)) value = FormatShortest(*real);
-    }
-  }
-  return rows;
-}
-
 bool AreValuesClose(const SqlValue& left, const SqlValue& right) {
   const auto* first = std::get_if<double>(&left);
   const auto* second = std::get_if<double>(&right);
@@ -78,6 +68,15 @@ void AlignRows(std::vector<SqlRow>& actual, const std::vector<SqlRow>& expected)
 
 std::optional<RowSet> EvaluateOnReference(const SqlDataSet& data_set, const PlanPtr& plan) {
   return QueryUnlessDataError(data_set, PrintPlan(plan));
+}
+
+RowSet FormatDoubles(RowSet rows) {
+  for (SqlRow& row : rows.rows) {
+    for (SqlValue& value : row) {
+      if (const auto* real = std::get_if<double>(&value)) value = FormatShortest(*real);
+    }
+  }
+  return rows;
 }
 
 bool HasOrderBy(const SqlDataSet& data_set, const std::string& sql) {

@@ -15,6 +15,8 @@ std::optional<RowSet> EvaluateOnReference(const SqlDataSet& data_set, const Plan
 
 // True if the outermost query of `sql` has ORDER BY.
 bool HasOrderBy(const SqlDataSet& data_set, const std::string& sql);
+// Replaces each DOUBLE by its text, which CompareRows compares without a tolerance.
+RowSet FormatDoubles(RowSet rows);
 // Succeeds if the types and rows are equal. A DOUBLE may differ by 1e-9 relative (I9).
 ::testing::AssertionResult CompareRows(RowSet actual, const RowSet& expected, bool is_ordered);
 

@@ -103,7 +103,6 @@ PlanPtr CallRewriter::RewriteNode(const Rewrite& rewrite) {
   for (const auto& [call, frame] : calls) {
     frame_ = frame;
     const PlanColumn& column = plan_->columns[index++];
-    output_ = column.id;
     const ExpressionPtr result = rewrite(call, column.type, *this);
     is_rewritten = is_rewritten || result != nullptr;
     results[column.id] = result != nullptr ? MakeCast(result, column.type) : AddCall(call, column.type);

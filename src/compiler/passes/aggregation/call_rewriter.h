@@ -30,8 +30,6 @@ class CallRewriter {
   const PlanPtr& GetNode() const { return plan_; }
   PlanAnalyzer& GetAnalyzer() const { return context_.analyzer; }
   bool IsWindow() const { return plan_->GetIf<Window>() != nullptr; }
-  // Of the call that is being rewritten.
-  ColumnId GetOutput() const { return output_; }
   const WindowFrame& GetFrame() const { return frame_; }
   const std::vector<SortKey>& GetOrder() const { return window_.order; }
   bool CoversPartition() const;
@@ -70,7 +68,6 @@ class CallRewriter {
   AggregateBuilder aggregate_;
   Window window_;  // for an Aggregate, only its groups as partitions
   std::vector<PlanColumn> window_outputs_;
-  ColumnId output_ = 0;
   WindowFrame frame_ = kWholePartition;
   std::map<std::string, std::vector<ExpressionPtr>> input_windows_;  // by fingerprint
 };

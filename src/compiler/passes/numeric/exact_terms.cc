@@ -35,17 +35,20 @@ ExpressionPtr MakeSign(const ExpressionPtr& number, bool may_be_negative) {
   return may_be_negative ? sign : MakeIndicator(MakePredicate(Function::kGreater, {sign, MakeInteger(0)}));
 }
 
-// Multiplies the summands and branches, so that JoinSplitter still sees them.
+// The unscaled integer of any exact `integer` times `factor`, as a wide integer. Multiplies the summands and
+// branches, so that JoinSplitter still sees them.
 ExpressionPtr ScaleInteger(const ExpressionPtr& integer, const BigInt& factor) {
-  if (factor == 1 || IsNullConstant(integer)) return integer;
+  if (factor == 1 || IsNullConstant(integer)) return ConvertUnscaled(integer, kWideIntegerType);
   if (IsConstant(integer)) return MakeInteger(std::get<BigInt>(integer->value) * factor, kWideIntegerType);
-  const bool is_sum = IsCallOf(integer, {Function::kExactAdd});
-  if (!is_sum && integer->kind != ExpressionKind::kCase)
+  std::vector<ExpressionPtr> arguments = integer->arguments;
+  if (IsCallOf(integer, {Function::kExactAdd}))
+    return MakeSum(ScaleInteger(arguments[0], factor), ScaleInteger(arguments[1], factor), kWideIntegerType);
+  if (integer->kind != ExpressionKind::kCase)
     return MakeProduct(integer, MakeInteger(factor, kWideIntegerType), kWideIntegerType);
-  size_t index = 0;
-  return MapArguments(integer, [&](const ExpressionPtr& argument) {
-    return IsSelectedResult(integer, index++) || is_sum ? ScaleInteger(argument, factor) : argument;
-  });
+  for (size_t index = 0; index < arguments.size(); ++index) {
+    if (IsSelectedResult(integer, index)) arguments[index] = ScaleInteger(arguments[index], factor);
+  }
+  return MakeCase(std::move(arguments));
 }
 
 ExactTerm MakeRationalTerm(const mpq_class& value) {
@@ -146,6 +149,14 @@ ExactTerm SelectTerm(const std::vector<ExpressionPtr>& conditions, std::vector<E
   return result;
 }
 
+// True if `value`, or a result that it selects, is an unrounded operation.
+bool HasUnroundedResult(const ExpressionPtr& value) {
+  for (size_t index = 0; index < value->arguments.size(); ++index) {
+    if (IsSelectedResult(value, index) && HasUnroundedResult(value->arguments[index])) return true;
+  }
+  return value->is_unrounded;
+}
+
 class TermBuilder {
  public:
   explicit TermBuilder(const CallRewriter& rewriter) : rewriter_(rewriter) {}
@@ -156,7 +167,7 @@ class TermBuilder {
     const std::vector<ExpressionPtr>& operands = value->arguments;
     if (value->kind == ExpressionKind::kCast) return BuildExactNumber(operands.front());
     if (value->function == Function::kDivide)
-      return MultiplyTerms(BuildTerm(operands[0]), BuildReciprocal(operands[1]));
+      return MultiplyTerms(BuildTerm(operands[0]), BuildReciprocal(std::get<double>(operands[1]->value)));
     ExactTerm last = BuildTerm(operands.back());
     if (value->function == Function::kMultiply)
       return AreEqual(operands[0], operands[1]) ? SquareTerm(last)
@@ -205,25 +216,9 @@ class TermBuilder {
                          MakeRationalTerm(mpq_class(1, GetPowerOfTen(number->type.scale))));
   }
 
-  // Exact for a constant. For another `divisor`, which only relax_terms.h marks, it has 53 bits.
-  ExactTerm BuildReciprocal(const ExpressionPtr& divisor) const {
-    constexpr double kScale = 0x1p64;
-    if (const auto* constant = std::get_if<double>(&divisor->value)) {
-      return std::isfinite(*constant) && *constant != 0 ? MakeRationalTerm(1 / mpq_class(*constant))
-                                                        : BuildOperand(MakeReal(1 / *constant));
-    }
-    const DoubleBounds bounds = rewriter_.GetBounds(divisor).real;
-    if (!bounds.MayBeSubnormal() && bounds.max_exponent < -DoubleBounds::kMinNormalExponent)
-      return BuildOperand(MakeRealFunction(Function::kDivide, {MakeReal(1), divisor}));
-    // 1 / divisor could overflow or be subnormal.
-    std::vector<ExactTerm> branches;
-    for (const double scale : {1 / kScale, kScale})
-      branches.push_back(
-          MultiplyTerms(BuildOperand(MakeRealFunction(Function::kDivide, {MakeReal(scale), divisor})),
-                        MakeRationalTerm(1 / scale)));
-    return SelectTerm(
-        {MakePredicate(Function::kLess, {MakeRealFunction(Function::kAbs, {divisor}), MakeReal(1)})},
-        std::move(branches));
+  ExactTerm BuildReciprocal(double divisor) const {
+    return std::isfinite(divisor) && divisor != 0 ? MakeRationalTerm(1 / mpq_class(divisor))
+                                                  : BuildOperand(MakeReal(1 / divisor));
   }
 
   ExactTerm BuildSelection(const ExpressionPtr& selection) const {
@@ -245,13 +240,6 @@ class TermBuilder {
 
 }  // namespace
 
-bool HasUnroundedResult(const ExpressionPtr& value) {
-  for (size_t index = 0; index < value->arguments.size(); ++index) {
-    if (IsSelectedResult(value, index) && HasUnroundedResult(value->arguments[index])) return true;
-  }
-  return value->is_unrounded;
-}
-
 ExactTerm MakeExactTerm(const ExpressionPtr& value, const CallRewriter& rewriter) {
   ExactTerm term = TermBuilder(rewriter).BuildTerm(value);
   if (std::max<size_t>(GetBitLength(rewriter.GetBounds(term.integer).range.GetMagnitude()),
@@ -262,10 +250,10 @@ ExactTerm MakeExactTerm(const ExpressionPtr& value, const CallRewriter& rewriter
 }
 
 ExpressionPtr StripWidening(const ExpressionPtr& integer) {
-  const bool is_conversion =
-      integer->kind == ExpressionKind::kCast ||
-      (IsCallOf(integer, {Function::kExactAdd}) && IsConstant(integer->arguments[1], 0));
-  return is_conversion ? integer->arguments.front() : integer;
+  // No query can name the wide type, so any other cast is the query's own. A wide integer has the scale 0.
+  const bool keeps_unscaled_integer = IsLosslessCast(integer) || (IsCallOf(integer, {Function::kExactAdd}) &&
+                                                                  IsConstant(integer->arguments[1], 0));
+  return integer->type == kWideIntegerType && keeps_unscaled_integer ? integer->arguments.front() : integer;
 }
 
 ExpressionPtr MakeRoundedQuotient(const ExpressionPtr& dividend, int fraction_width,

@@ -25,14 +25,12 @@ struct ExactTerm {
   bool may_be_negative = true;
 };
 
-// True if `value`, or a result that it selects, is an unrounded operation.
-bool HasUnroundedResult(const ExpressionPtr& value);
-
 // `value` reads the input of the rewriter's node. Throws UserError if its integer is too wide for
 // kWideIntegerType.
 ExactTerm MakeExactTerm(const ExpressionPtr& value, const CallRewriter& rewriter);
 
-// The integer or DECIMAL that ExactTerm::integer merely converts, or else `integer`.
+// The number that `integer` merely converts to kWideIntegerType, or else `integer`. Either has the unscaled
+// integer of `integer`.
 ExpressionPtr StripWidening(const ExpressionPtr& integer);
 
 // The DOUBLE nearest to dividend / (2^fraction_width * divisor), for integers and a positive `divisor`.

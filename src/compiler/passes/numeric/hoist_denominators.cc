@@ -3,12 +3,8 @@
 #include <algorithm>
 
 #include "compiler/passes/aggregation/call_rewriter.h"
-#include "compiler/passes/numeric/exact_terms.h"
-#include "compiler/passes/numeric/relax_terms.h"
-#include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
 #include "plan/monotone_chain.h"
-#include "plan/unrounded_arithmetic.h"
 
 namespace tercet {
 namespace {
@@ -18,7 +14,8 @@ constexpr uint64_t kMinRowsPerGroup = 64;
 constexpr size_t kMaxOperandCount = 7;
 constexpr double kMaxConstant = 0x1p128;
 
-// coefficient * the product of `factors` / denominator^degree. The expressions are casts from exact numbers.
+// A positive constant * the product of `factors` / denominator^degree. The expressions are casts from exact
+// numbers.
 struct Monomial {
   // Multiplies or divides by the DOUBLE `expression`. False if the result has another form.
   bool Include(const ExpressionPtr& expression, bool is_divisor) {
@@ -27,15 +24,9 @@ struct Monomial {
     if (IsCallOf(expression, {Function::kMultiply, Function::kDivide}))
       return Include(operands[0], is_divisor) &&
              Include(operands[1], is_divisor != (expression->function == Function::kDivide));
-    if (IsCallOf(expression, {Function::kPow}) && IsConstant(operands[1]) &&
-        operands[1]->value == SqlValue(2.0))
-      return Include(MakeProduct(operands[0], operands[0], kDoubleType), is_divisor);
     if (++operand_count > kMaxOperandCount) return false;
-    if (const auto* real = std::get_if<double>(&expression->value);
-        real != nullptr && *real > 1 / kMaxConstant && *real < kMaxConstant) {
-      coefficient = is_divisor ? mpq_class(coefficient / *real) : mpq_class(coefficient * *real);
-      return true;
-    }
+    if (const auto* real = std::get_if<double>(&expression->value))
+      return *real > 1 / kMaxConstant && *real < kMaxConstant;
     if (!FindCastOperand(expression)) return false;
     if (!is_divisor) {
       factors.push_back(expression);
@@ -45,7 +36,6 @@ struct Monomial {
     return AreEqual(denominator, expression);
   }
 
-  mpq_class coefficient = 1;
   std::vector<ExpressionPtr> factors;
   ExpressionPtr denominator;
   size_t degree = 0;
@@ -72,34 +62,6 @@ class DenominatorHoister {
     const ExpressionPtr sum = rewriter.AddCall({Function::kSum, {denominator}}, kHugeintType);
     const ExpressionPtr count = rewriter.AddCall({Function::kCountStar}, kBigintType);
     denominator_ = MakeFunction(Function::kIntegerDivide, {sum, MakeCast(count, kHugeintType)}, kHugeintType);
-  }
-
-  ExpressionPtr HoistFromSum() const {
-    std::vector<ExpressionPtr> factors = monomial_.factors;
-    mpq_class coefficient =
-        monomial_.coefficient *
-        GetPowerOfTen(monomial_.degree * monomial_.denominator->arguments.front()->type.scale);
-    for (ExpressionPtr& factor : factors) {
-      coefficient /= GetPowerOfTen(factor->arguments.front()->type.scale);
-      factor = GetUnscaled(factor);
-    }
-    const ExpressionPtr numerator = MakeCast(MultiplyAll(factors, kWideIntegerType), kWideIntegerType);
-    const bool is_square = factors.size() == 2 && AreEqual(factors[0], factors[1]);
-    const ExpressionPtr is_nan =
-        MakeConjunction({CompareWithZero(Function::kEqual, denominator_),
-                         is_square ? TestAny(Function::kEqual, factors[0])
-                                   : MakeConjunction({TestAny(Function::kLessEqual, numerator),
-                                                      TestAny(Function::kGreaterEqual, numerator)})});
-    const ExpressionPtr sum = AddCall(Function::kSum, numerator, kWideIntegerType);
-    const auto scale = [](const ExpressionPtr& value, const BigInt& factor) {
-      return MakeProduct(value, MakeInteger(factor, kWideIntegerType), kWideIntegerType);
-    };
-    std::vector<ExpressionPtr> operands = {
-        scale(MakeCase({is_nan, scale(sum, 0), sum}), coefficient.get_num()),
-        scale(MultiplyAll(std::vector(monomial_.degree, denominator_), kWideIntegerType),
-              coefficient.get_den())};
-    for (ExpressionPtr& operand : operands) operand = MakeRoundedQuotient(operand, 0, MakeInteger(1));
-    return MakeRealFunction(Function::kDivide, std::move(operands));
   }
 
   // The monomial has one factor, and degree 1.
@@ -170,15 +132,6 @@ ExpressionPtr RewriteCall(AggregateCall call, CallRewriter& rewriter, PassContex
                              GetColumns(monomial.denominator)))
     return nullptr;
   if (AreEqual(monomial.factors.front(), monomial.denominator)) return nullptr;
-  if (HasExactTerms(call)) {
-    ExpressionPtr sum = DenominatorHoister(call, monomial, rewriter).HoistFromSum();
-    if (call.function == Function::kSum) return sum;
-    const ExpressionPtr is_defined =
-        SimplifyExpression(MakePredicate(Function::kIsNotNull, {ApplyFilter(argument, call.filter)}));
-    return MakeRealFunction(
-        Function::kDivide,
-        {sum, rewriter.AddCall({Function::kCountStar, {}, false, is_defined}, kBigintType)});
-  }
   const bool is_monotone = monomial.factors.size() == 1 && monomial.degree == 1 &&
                            monomial.factors.front()->arguments.front()->type.scale <= kMaxMonotoneCastScale;
   return is_monotone ? DenominatorHoister(call, monomial, rewriter).HoistFromExtreme() : nullptr;
@@ -191,17 +144,6 @@ PlanPtr HoistDenominators(const PlanPtr& plan, PassContext& context) {
       plan, context, [&](const AggregateCall& call, const SqlType&, CallRewriter& rewriter) {
         const bool is_extreme = call.function == Function::kMin || call.function == Function::kMax;
         return is_extreme ? RewriteCall(call, rewriter, context) : nullptr;
-      });
-}
-
-PlanPtr HoistSumDenominators(const PlanPtr& plan, PassContext& context) {
-  const ColumnSet sums = FindRelaxableSums(plan, context);
-  if (sums.empty()) return plan;
-  return CallRewriter::RewriteCalls(
-      plan, context, [&](const AggregateCall& call, const SqlType&, CallRewriter& rewriter) {
-        const bool is_linear = call.function == Function::kSum || call.function == Function::kAvg;
-        return is_linear && sums.contains(rewriter.GetOutput()) ? RewriteCall(call, rewriter, context)
-                                                                : nullptr;
       });
 }
 

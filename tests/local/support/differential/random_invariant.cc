@@ -2,7 +2,7 @@
 
 #include <fmt/ranges.h>
 
-#include <map>
+#include "tests/local/support/differential/query_patterns.h"
 
 namespace tercet {
 namespace {
@@ -20,12 +20,10 @@ constexpr const char* kColumns =
     "p INTEGER NOT NULL, q INTEGER NOT NULL, amount DOUBLE NOT NULL, status VARCHAR NOT NULL, "
     "big INTEGER NOT NULL, note VARCHAR NOT NULL";
 
-// `<name>` stands for a random one of the patterns of that name.
-//
 // A <relation> has the columns k, a and b, none of them NULL, and a row count that SQL determines. `a` has
 // several valid values, and `b` is positive. In <tied>, a + b = 100.
-const std::map<std::string, Strings>& GetPatterns() {
-  static const std::map<std::string, Strings> kPatterns = {
+const QueryPatterns& GetPatterns() {
+  static const QueryPatterns kPatterns = {
       {"query", {"<consistent>", "<consistent>", "<consistent>", "<consistent>", "<guarded>", "<long>"}},
       {"consistent",
        {"WITH r AS MATERIALIZED (<relation>) <check>", "WITH r AS MATERIALIZED (<relation>) <check>",
@@ -142,16 +140,6 @@ const std::map<std::string, Strings>& GetPatterns() {
   return kPatterns;
 }
 
-std::string ExpandPattern(RandomSource& random, std::string text) {
-  for (size_t start = text.find('<'); start != std::string::npos; start = text.find('<', start + 1)) {
-    const size_t end = text.find('>', start);
-    const auto options = GetPatterns().find(text.substr(start + 1, end - start - 1));
-    if (options != GetPatterns().end())
-      text.replace(start, end - start + 1, ExpandPattern(random, random.DrawOption(options->second)));
-  }
-  return text;
-}
-
 std::string GenerateRows(RandomSource& random, const std::string& table, size_t site, size_t key_count) {
   const std::string cancelling_amount =
       "if(range % keys % 3 = 0, [0.1, 0.2, -0.1, -0.2][1 + range // keys % 4], 1.5)";
@@ -209,10 +197,16 @@ RandomDataSet GenerateInvariantDataSet(RandomSource& random, bool builds_indexes
   return data_set;
 }
 
-std::string GenerateInvariantSelect(RandomSource& random) { return ExpandPattern(random, "<query>"); }
+std::string GenerateInvariantSelect(RandomSource& random) {
+  return ExpandPattern(random, GetPatterns(), "<query>");
+}
 
-std::string GenerateIndexSelect(RandomSource& random) { return ExpandPattern(random, "<indexed>"); }
+std::string GenerateIndexSelect(RandomSource& random) {
+  return ExpandPattern(random, GetPatterns(), "<indexed>");
+}
 
-std::string GenerateScanSelect(RandomSource& random) { return ExpandPattern(random, "<scan>"); }
+std::string GenerateScanSelect(RandomSource& random) {
+  return ExpandPattern(random, GetPatterns(), "<scan>");
+}
 
 }  // namespace tercet

@@ -14,6 +14,7 @@
 #include "tests/compiler/support/random_query.h"
 #include "tests/compiler/support/reference_comparison.h"
 #include "tests/local/support/differential/random_invariant.h"
+#include "tests/local/support/differential/random_rewrite.h"
 #include "tests/local/support/differential/random_select.h"
 #include "tests/local/support/size_bounds.h"
 
@@ -85,6 +86,21 @@ void AddInvariantQueries(RandomSource& random, bool builds_indexes, Scenario& sc
     scenario.queries.push_back(builds_indexes ? GenerateScanSelect(random) : GenerateInvariantSelect(random));
 }
 
+// The compiler has its default options, as in a deployment.
+Scenario GenerateRewriteScenario(RandomSource& random, uint64_t seed, ScenarioKind kind) {
+  const bool tests_order = kind == ScenarioKind::kOrder;
+  Scenario scenario{.options = {.hash_seed = seed},
+                    .has_exact_bounds = true,
+                    .row_bound_factor = tests_order || random.DrawPercent(25) ? 1U : 1024U,
+                    .compares_all_bits = true,
+                    .compares_row_order = tests_order,
+                    .repeats_above_limit = tests_order};
+  SetDataSet(GenerateRewriteDataSet(random), scenario);
+  while (scenario.queries.size() < kScenarioQueryCount)
+    scenario.queries.push_back(tests_order ? GenerateOrderSelect(random) : GenerateTermSelect(random));
+  return scenario;
+}
+
 void AddSchemaQueries(RandomSource& random, const DataSetOptions& options, Scenario& scenario) {
   const RandomDataSet data_set = GenerateDataSet(random, options);
   SetDataSet(data_set, scenario);
@@ -114,7 +130,8 @@ std::optional<RowSet> QueryReference(const SqlDataSet& data_set, const std::stri
   }
 }
 
-QueryOutcome JudgeResult(const SqlDataSet& data_set, const std::string& sql, const SqlResult& result) {
+QueryOutcome JudgeResult(const Scenario& scenario, const SqlDataSet& data_set, const std::string& sql,
+                         const SqlResult& result) {
   // An error in public data refuses the query, so DuckDB must raise it too.
   if (result.refusal && result.refusal->find(" Error: ") != std::string::npos &&
       QueryReference(data_set, sql))
@@ -124,9 +141,13 @@ QueryOutcome JudgeResult(const SqlDataSet& data_set, const std::string& sql, con
             *result.refusal};
   const std::optional<RowSet> expected = QueryReference(data_set, sql);
   if (!expected) return {result.answer.error ? Verdict::kEqual : Verdict::kReferenceFailed, "DuckDB fails"};
+  const auto format_rows = [&](const RowSet& rows) {
+    return scenario.compares_all_bits ? FormatDoubles(rows) : rows;
+  };
   const ::testing::AssertionResult comparison =
       result.answer.error ? ::testing::AssertionFailure() << "unexpected error: " << *result.answer.error
-                          : CompareRows(result.answer.rows, *expected, HasOrderBy(data_set, sql));
+                          : CompareRows(format_rows(result.answer.rows), format_rows(*expected),
+                                        scenario.compares_row_order || HasOrderBy(data_set, sql));
   if (comparison) return {Verdict::kEqual, expected->rows.empty() ? "no rows" : "one or more rows"};
   // The error class does not say which bound failed, so in any other query it counts as a wrong answer.
   const bool concatenates =
@@ -140,7 +161,7 @@ class ScenarioRunner {
  public:
   ScenarioRunner(const Scenario& scenario, const std::filesystem::path& directory, BatchRunner run_batch)
       : run_batch_(run_batch),
-        options_(scenario.options),
+        scenario_(scenario),
         data_set_(LoadSqlDataSet(directory / "federation.toml", directory / "data.sql")),
         federation_(data_set_.catalog.federation, scenario.worker_count) {
     federation_.SetBucketScale(scenario.bucket_scale);
@@ -168,9 +189,14 @@ class ScenarioRunner {
   std::vector<QueryOutcome> RunQueries(const std::vector<std::string>& queries) {
     std::vector<QueryOutcome> outcomes;
     try {
-      const std::vector<SqlResult> results = run_batch_(federation_, catalog_, queries, options_);
-      for (size_t index = 0; index < queries.size(); ++index)
-        outcomes.push_back(JudgeResult(data_set_, queries[index], results[index]));
+      const std::vector<SqlResult> results = run_batch_(federation_, catalog_, queries, scenario_.options);
+      for (size_t index = 0; index < queries.size(); ++index) {
+        QueryOutcome& outcome =
+            outcomes.emplace_back(JudgeResult(scenario_, data_set_, queries[index], results[index]));
+        if (!scenario_.repeats_above_limit || outcome.verdict != Verdict::kEqual) continue;
+        if (QueryOutcome repeated = RunAboveLimit(queries[index]); repeated.verdict != Verdict::kRefused)
+          outcome = std::move(repeated);
+      }
     } catch (const std::exception& error) {
       if (queries.size() == 1) return {{Verdict::kCrash, error.what()}};
       outcomes.clear();
@@ -183,8 +209,18 @@ class ScenarioRunner {
   }
 
  private:
+  QueryOutcome RunAboveLimit(const std::string& sql) const {
+    CompileOptions options = scenario_.options;
+    options.recipient = catalog_.federation.recipients.front();
+    const uint64_t plan_bytes = CompileBatch(catalog_, {{"query", sql}}, options).queries.front().cost.bytes;
+    Catalog catalog = catalog_;
+    catalog.federation.limits.max_bytes = plan_bytes - 1;
+    return JudgeResult(scenario_, data_set_, sql,
+                       run_batch_(federation_, catalog, {sql}, scenario_.options).front());
+  }
+
   BatchRunner run_batch_;
-  CompileOptions options_;
+  const Scenario& scenario_;
   SqlDataSet data_set_;
   TestFederation federation_;
   Catalog catalog_;
@@ -200,6 +236,8 @@ ScenarioKind GetDefaultKind(uint64_t seed) {
 
 Scenario GenerateScenario(uint64_t seed, ScenarioKind kind) {
   RandomSource random(seed);
+  if (kind == ScenarioKind::kTerms || kind == ScenarioKind::kOrder)
+    return GenerateRewriteScenario(random, seed, kind);
   Scenario scenario{.options = {.hash_seed = seed}, .has_exact_bounds = random.DrawPercent(90)};
   if (kind == ScenarioKind::kLarge) {
     // A row group has 122,880 rows.

@@ -26,8 +26,12 @@ struct Scenario {
   uint64_t row_bound_factor = 1;
   bool has_approved_sizes = false;  // see AddExactSizeBounds
   uint64_t max_task_rows = Limits().max_task_rows;
-  size_t worker_count = 1;    // of each owner
-  uint64_t bucket_scale = 1;  // see TestFederation::SetBucketScale
+  size_t worker_count = 1;          // of each owner
+  uint64_t bucket_scale = 1;        // see TestFederation::SetBucketScale
+  bool compares_all_bits = false;   // of each DOUBLE
+  bool compares_row_order = false;  // also without an ORDER BY of the outermost query
+  // Runs each query again with limits.max_bytes one below the bytes of its plan.
+  bool repeats_above_limit = false;
 };
 
 enum class ScenarioKind {
@@ -36,6 +40,8 @@ enum class ScenarioKind {
   kLarge,        // one owner's tables, in several segments or row groups
   kInvariant,    // the queries of random_invariant.h
   kCachedIndex,  // one query with an oblivious index of several partitions, and others on its table
+  kTerms,        // GenerateTermSelect, mostly on tables of more than 16,384 padded rows
+  kOrder,        // GenerateOrderSelect, also above limits.max_bytes
 };
 
 // Of ten consecutive seeds, six are kSecret.

@@ -29,7 +29,7 @@ def case_refusal_names_the_rounding(federation: Federation) -> None:
     """The refusal names its cause, and its remedy works."""
     sql = "SELECT round(sum({}), 1) FROM loans JOIN trades USING (counterparty_id)"
     result = explain_query(federation, sql.format("outstanding_amount / notional_amount"))
-    check_condition(is_refusal(result, "DOUBLE sum or average that is rounded"), "the cause", result)
+    check_condition(is_refusal(result, "rounded after it combines both sides of a join"), "the cause", result)
     check_planned(federation, sql.format("outstanding_amount * (1 / notional_amount)"), "the remedy")
 
 
