@@ -19,7 +19,7 @@
 | A version once per second | A backup from the last second would tie with the intact disk |
 | The ledger's size as the version | A superseded coordinator may have a longer ledger than its successor |
 | Letting the newer coordinator elect itself | An excluded voter would count in a quorum |
-| Merging two ledgers by their lines | A flush that fails is repeated with the same counts, which would double |
+| Also merging the ledger lines that a superseded coordinator did not mirror | A flush that fails is repeated with the same counts, which would double |
 | Keeping every value that the mirror removes | Purged answers would stay on the disk. Values can be restored from other nodes |
 
 None of these was built.

@@ -16,11 +16,14 @@ namespace {
 
 constexpr std::string_view kFileName = "state_version";
 constexpr std::string_view kHeader = "tercet state version 1 ";
+// More lines than this stem from a time without versions.
+constexpr uint64_t kMaxUnversionedLedgerBytes = uint64_t{64} << 10;
 
 // Of a constant length below one sector, so that an overwrite is atomic.
-std::string FormatContent(const StateVersion& version, bool is_version_known, bool is_outdated) {
-  const std::string text = fmt::format("{}{:020} {:020} {:d} {:d} ", kHeader, version.term,
-                                       version.write_number, is_version_known, is_outdated);
+std::string FormatContent(const StateVersion& version, bool is_version_known, bool is_outdated,
+                          uint64_t ledger_bytes) {
+  const std::string text = fmt::format("{}{:020} {:020} {:d} {:d} {:020} ", kHeader, version.term,
+                                       version.write_number, is_version_known, is_outdated, ledger_bytes);
   return fmt::format("{}{}\n", text, ComputeSha256Hex(text));
 }
 
@@ -58,12 +61,14 @@ DiskStateStore::DiskStateStore(const std::filesystem::path& state_directory)
     StateVersion version;
     bool is_version_known = false;
     bool is_outdated = false;
-    fields >> version.term >> version.write_number >> is_version_known >> is_outdated;
-    if (content != FormatContent(version, is_version_known, is_outdated))
+    uint64_t ledger_bytes = 0;
+    fields >> version.term >> version.write_number >> is_version_known >> is_outdated >> ledger_bytes;
+    if (content != FormatContent(version, is_version_known, is_outdated, ledger_bytes))
       throw EnvironmentError(fmt::format("{} does not match its checksum", path_.string()));
     state_.version = version;
     state_.is_version_known = is_version_known;
     is_outdated_ = is_outdated;
+    versioned_ledger_bytes_ = ledger_bytes;
   } catch (const EnvironmentError& error) {
     spdlog::warn("event=state_version_unknown cause={:?}", error.what());
   }
@@ -82,6 +87,7 @@ bool DiskStateStore::IsOutdated() const {
 void DiskStateStore::StoreVersion(const StateVersion& version) {
   const std::scoped_lock file_lock(file_mutex_);
   const DiskState state{version, /*is_version_known=*/true, ReadFileSize(ledger_path_)};
+  versioned_ledger_bytes_ = state.ledger_bytes;
   {
     const std::scoped_lock lock(mutex_);
     state_ = state;
@@ -110,9 +116,23 @@ void DiskStateStore::RefreshLedgerSize() {
   state_.ledger_bytes = byte_count;
 }
 
+void DiskStateStore::DropUnversionedLedgerLines() {
+  const std::scoped_lock file_lock(file_mutex_);
+  const uint64_t byte_count = ReadFileSize(ledger_path_);
+  if (versioned_ledger_bytes_ == 0 || byte_count <= versioned_ledger_bytes_ ||
+      byte_count > versioned_ledger_bytes_ + kMaxUnversionedLedgerBytes)
+    return;
+  const auto file = OpenRawFile(ledger_path_, O_RDWR);
+  if (file->ReadRange(versioned_ledger_bytes_, 1) != "\n") return;
+  file->SetSize(versioned_ledger_bytes_);
+  file->Sync();
+  RefreshLedgerSize();
+}
+
 void DiskStateStore::WriteFile() {
   const DiskState state = GetState();
-  const std::string content = FormatContent(state.version, state.is_version_known, IsOutdated());
+  const std::string content =
+      FormatContent(state.version, state.is_version_known, IsOutdated(), versioned_ledger_bytes_);
   is_stored_ = false;
   if (ReadFileSize(path_) == content.size()) {
     const auto file = OpenRawFile(path_, O_WRONLY);

@@ -46,6 +46,9 @@ class DiskStateStore {
   void CompareWithPeer(const DiskState& peer);
   // After a write of the ledger that has no version.
   void RefreshLedgerSize();
+  // Truncates the ledger to its size at the last version. A coordinator that loses its term may append some
+  // lines without mirroring them, and repeats their counts in each. Throws EnvironmentError.
+  void DropUnversionedLedgerLines();
 
  private:
   void WriteFile();
@@ -54,6 +57,7 @@ class DiskStateStore {
   const std::filesystem::path ledger_path_;
   std::mutex file_mutex_;  // locked before mutex_
   bool is_stored_ = true;
+  uint64_t versioned_ledger_bytes_ = 0;
   mutable std::mutex mutex_;
   DiskState state_;
   bool is_outdated_ = false;

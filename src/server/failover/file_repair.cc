@@ -2,8 +2,8 @@
 
 #include <fcntl.h>
 
-#include <algorithm>
 #include <ranges>
+#include <unordered_set>
 #include <vector>
 
 #include "common/random_access_file.h"
@@ -18,12 +18,17 @@ struct ByteRange {
   uint64_t end = 0;
 };
 
+auto SplitLines(std::string_view text) {
+  return std::views::split(text, '\n') | std::views::transform([](const auto& characters) {
+           return std::string_view(characters.begin(), characters.end());
+         });
+}
+
 // The maximal runs of lines without a valid checksum, without the newlines around them.
 std::vector<ByteRange> ListDamagedRanges(std::string_view text) {
   std::vector<ByteRange> ranges;
   uint64_t offset = 0;
-  for (const auto characters : std::views::split(text, '\n')) {
-    const std::string_view line(characters.begin(), characters.end());
+  for (const std::string_view line : SplitLines(text)) {
     if (!HasLedgerChecksum(line)) {
       if (ranges.empty() || ranges.back().end + 1 != offset) ranges.push_back({.begin = offset});
       ranges.back().end = offset + line.size();
@@ -40,19 +45,30 @@ bool IsIntactValue(const std::filesystem::path& path) {
          ChecksummedStore(path.parent_path()).ReadRestorableValue(path.stem()).has_value();
 }
 
-size_t RepairLedger(const std::filesystem::path& path, uint64_t copy_bytes, const CopyReader& read_copy) {
-  const auto file = OpenRawFile(path, O_RDWR);
-  const uint64_t file_bytes = file->GetSize();
-  size_t repair_count = 0;
-  for (const auto [begin, end] : ListDamagedRanges(file->ReadRange(0, file_bytes))) {
-    if (end > copy_bytes || begin == end) continue;
-    const std::string lines = read_copy(begin, end - begin);
+bool RepairLedger(const std::filesystem::path& path, std::string_view copy) {
+  const auto file = OpenRawFile(path, O_RDWR | O_CREAT);
+  std::string text = file->ReadRange(0, file->GetSize());
+  bool is_changed = false;
+  for (const auto [begin, end] : ListDamagedRanges(text)) {
+    if (end > copy.size() || begin == end) continue;
+    const std::string_view lines = copy.substr(begin, end - begin);
     if (!ListDamagedRanges(lines).empty()) continue;
     file->WriteAt(begin, lines);
-    ++repair_count;
+    text.replace(begin, lines.size(), lines);
+    is_changed = true;
   }
-  if (repair_count > 0) file->Sync();
-  return repair_count;
+  std::unordered_multiset<std::string_view> own_lines;
+  for (const std::string_view line : SplitLines(text)) own_lines.insert(line);
+  std::string missing_lines;
+  for (const std::string_view line : SplitLines(copy)) {
+    if (own_lines.extract(line).empty() && HasLedgerChecksum(line)) missing_lines.append("\n").append(line);
+  }
+  if (!missing_lines.empty()) {
+    GetSystemFileSystem().OpenForWriting(path, WriteMode::kAppend)->Append(missing_lines);
+    is_changed = true;
+  }
+  if (is_changed) file->Sync();
+  return is_changed;
 }
 
 }  // namespace tercet

@@ -3,20 +3,16 @@
 #pragma once
 
 #include <filesystem>
-#include <functional>
-#include <optional>
-#include <string>
+#include <string_view>
 
 namespace tercet {
-
-// A range of the passive coordinator's copy.
-using CopyReader = std::function<std::string(uint64_t offset, uint64_t byte_count)>;
 
 // Whether the file of a ChecksummedStore can be read, and matches its checksum.
 bool IsIntactValue(const std::filesystem::path& path);
 
-// Overwrites each run of damaged lines for which the copy has intact lines at the same offset, and returns
-// the number of such runs. Appends may proceed meanwhile. Throws EnvironmentError.
-size_t RepairLedger(const std::filesystem::path& path, uint64_t copy_bytes, const CopyReader& read_copy);
+// Overwrites each run of damaged lines for which `copy` has intact lines at the same offset, and appends the
+// intact lines of `copy` that are still missing. Returns whether the file has changed. Other appends may
+// proceed meanwhile. Throws EnvironmentError.
+bool RepairLedger(const std::filesystem::path& path, std::string_view copy);
 
 }  // namespace tercet

@@ -73,6 +73,7 @@ MirrorInventory MirrorReceiver::OpenSession(uint64_t term) {
   // The copy of the ledger must not be taken for a restored backup.
   GetSystemFileSystem().Remove(state_directory_ / kActivityDirectoryName);
   GetSystemFileSystem().Sync(state_directory_);
+  own_disk_.DropUnversionedLedgerLines();
   log_store_.emplace(state_directory_ / "log");  // verifies it
   MirrorInventory inventory{.session_id = session_id_,
                             .committed = log_store_->GetMetadata().certificate.position,

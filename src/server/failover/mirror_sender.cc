@@ -75,30 +75,33 @@ void MirrorSender::SendWrite(const std::function<void(Session&, const StateVersi
   }
 }
 
+std::string MirrorSender::ReadMirroredFile(const Session& session, const std::string& path,
+                                           uint64_t byte_count) {
+  std::string bytes;
+  while (bytes.size() < byte_count) {
+    const uint64_t chunk_bytes = std::min(kMaxChunkBytes, byte_count - bytes.size());
+    Message request;
+    request.header = FileRange{session.id, path, bytes.size(), chunk_bytes};
+    bytes += transport_.Call(endpoint_, kReadMirrorFile, std::move(request), GetCallOptions(chunk_bytes))
+                 .payload.GetBytes();
+  }
+  return bytes;
+}
+
 void MirrorSender::SendDifferingFile(Session& session, const std::string& path,
                                      const MirrorInventory& inventory) {
-  const CopyReader read_copy = [&](uint64_t offset, uint64_t byte_count) {
-    std::string bytes;
-    while (bytes.size() < byte_count) {
-      const uint64_t chunk_bytes = std::min(kMaxChunkBytes, byte_count - bytes.size());
-      Message request;
-      request.header = FileRange{session.id, path, offset + bytes.size(), chunk_bytes};
-      bytes += transport_.Call(endpoint_, kReadMirrorFile, std::move(request), GetCallOptions(chunk_bytes))
-                   .payload.GetBytes();
-    }
-    return bytes;
-  };
   const std::filesystem::path own_path = state_directory_ / path;
   const FileDigest& copy = inventory.files.at(path);
-  if (!GetSystemFileSystem().Exists(own_path)) return SendFile(session, path, /*is_append=*/false);
   if (path == kLedgerFileName) {
-    const bool is_repaired = copy.byte_count > 0 && RepairLedger(own_path, copy.byte_count, read_copy) > 0;
+    const bool is_repaired =
+        copy.byte_count > 0 && RepairLedger(own_path, ReadMirroredFile(session, path, copy.byte_count));
     if (is_repaired) spdlog::warn("event=file_repaired_from_mirror path={}", own_path.string());
     return SendFile(session, path, is_repaired && ComputeFileDigest(own_path, copy.byte_count) == copy);
   }
+  if (!GetSystemFileSystem().Exists(own_path)) return SendFile(session, path, /*is_append=*/false);
   if (inventory.intact_values.contains(path) && !IsIntactValue(own_path)) {
     session.pending_paths.erase(path);
-    const std::string content = read_copy(0, copy.byte_count);
+    const std::string content = ReadMirroredFile(session, path, copy.byte_count);
     try {
       WriteFileAtomically(own_path, content, GetSystemFileSystem(), WriteMode::kTruncateOwnerOnly);
       spdlog::warn("event=file_repaired_from_mirror path={}", own_path.string());
@@ -133,7 +136,9 @@ void MirrorSender::SendFile(Session& session, const std::string& path, bool is_a
   const auto file = GetSystemFileSystem().OpenForReading(state_directory_ / path);
   const uint64_t file_size = file->GetSize();
   uint64_t& offset = session.file_sizes[path];
-  if (!is_append || offset > file_size) offset = 0;
+  // The next session repairs the file.
+  if (is_append && offset > file_size) throw EnvironmentError(fmt::format("{} has been truncated", path));
+  if (!is_append) offset = 0;
   const uint64_t replacement_bytes = offset == 0 ? file_size : 0;
   do {
     const uint64_t byte_count = std::min(kMaxChunkBytes, file_size - offset);

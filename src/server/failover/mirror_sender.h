@@ -40,6 +40,7 @@ class MirrorSender {
   void HandOverTerm(const DiskState& peer_disk, const std::stop_token& stop_token);
   // A line for `tercet doctor`. Throws EnvironmentError with the cause if no takeover is possible now.
   std::string CheckTakeover();
+  const Election& GetElection() const { return election_; }
 
  private:
   struct Session {
@@ -67,6 +68,7 @@ class MirrorSender {
   // A step of the initial copy. If only the passive coordinator's file is intact, it repairs this one's.
   void SendDifferingFile(Session& session, const std::string& path, const MirrorInventory& inventory);
   void SendFile(Session& session, const std::string& path, bool is_append, const StateVersion& version = {});
+  std::string ReadMirroredFile(const Session& session, const std::string& path, uint64_t byte_count);
   void SendUpdate(const FileUpdate& update, std::string bytes);
   void SendLog(Session& session, const LogStore& store, const StateVersion& version = {});
   CallOptions GetCallOptions(uint64_t byte_count) const;

@@ -39,7 +39,9 @@ class MirrorTest : public testing::Test {
     const std::jthread thread([this](const std::stop_token& stop_token) {
       sender_.MaintainMirror([this](const auto& read) { read(log_); }, stop_token);
     });
-    ASSERT_TRUE(WaitUntil([this] { return IsStandbyEligible(); }));
+    ASSERT_TRUE(WaitUntil([this] {
+      return IsStandbyEligible() && witness_.voter.PollState().state.record == leadership_.GetRecord();
+    }));
   }
 
   bool IsStandbyEligible() const { return witness_.voter.PollState().state.record.IsEligible(1); }
@@ -59,7 +61,7 @@ class MirrorTest : public testing::Test {
   void RepeatInitialCopy() {
     standby_.receiver.SetActive(false);
     outputs_.WriteValue("unmirrored", "shares");
-    ASSERT_FALSE(IsStandbyEligible());
+    ASSERT_FALSE(leadership_.GetRecord().is_mirror_current);
     MakeMirrorCurrent();
   }
 
@@ -208,14 +210,30 @@ TEST_F(MirrorTest, DamagedLedgerLinesAreRepairedFromTheStandby) {
   EXPECT_THAT(ListKeptFiles("egress.ledger"), ElementsAre());
 }
 
-TEST_F(MirrorTest, StandbyKeepsALedgerThatTheActiveCoordinatorHasLost) {
+TEST_F(MirrorTest, LostLedgerLinesAreRestoredFromTheStandby) {
   MakeMirrorCurrent();
-  AppendToLedger("first, second");
+  const std::string first = "\n" + AppendLedgerChecksum(R"({"line":1)");
+  const std::string second = "\n" + AppendLedgerChecksum(R"({"line":2)");
+  AppendToLedger(first + first + "\nwithout checksum");
   fs::remove(source_ / "egress.ledger");
-  AppendToLedger("third");
-  EXPECT_EQ(ReadFile(target_ / "egress.ledger"), "third");
+  AppendToLedger(second);
+  ASSERT_FALSE(leadership_.GetRecord().is_mirror_current);
+  MakeMirrorCurrent();
+  EXPECT_EQ(ReadFile(source_ / "egress.ledger"), second + first + first);
+  EXPECT_EQ(ReadFile(target_ / "egress.ledger"), second + first + first);
   ASSERT_EQ(ListKeptFiles("egress.ledger").size(), 1);
-  EXPECT_EQ(ReadFile(ListKeptFiles("egress.ledger").front()), "first, second");
+  EXPECT_EQ(ReadFile(ListKeptFiles("egress.ledger").front()), first + first + "\nwithout checksum");
+}
+
+TEST_F(MirrorTest, UnmirroredLinesOfAFormerActiveCoordinatorAreDropped) {
+  MakeMirrorCurrent();
+  const std::string text = AppendLedgerChecksum(R"({"line":1)");
+  AppendToLedger(text);
+  WriteFileAtomically(target_ / "egress.ledger", text + "\n" + AppendLedgerChecksum(R"({"line":2)"));
+  RepeatInitialCopy();
+  EXPECT_EQ(ReadFile(source_ / "egress.ledger"), text);
+  EXPECT_EQ(ReadFile(target_ / "egress.ledger"), text);
+  EXPECT_THAT(ListKeptFiles("egress.ledger"), ElementsAre());
 }
 
 TEST_F(MirrorTest, StandbyKeepsALogThatTheActiveCoordinatorHasLost) {
