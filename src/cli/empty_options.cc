@@ -14,4 +14,17 @@ void RefuseEmptyValues(CLI::App& command) {
   for (CLI::App* subcommand : command.get_subcommands({})) RefuseEmptyValues(*subcommand);
 }
 
+std::vector<std::string> SplitEmptyValues(const std::vector<std::string>& arguments) {
+  std::vector<std::string> words;
+  bool has_options = true;
+  for (const std::string& argument : arguments) {
+    has_options &= argument != "--";
+    const bool has_empty_value =
+        has_options && argument.starts_with("--") && argument.find('=') == argument.size() - 1;
+    words.push_back(argument.substr(0, argument.size() - (has_empty_value ? 1 : 0)));
+    if (has_empty_value) words.emplace_back();
+  }
+  return words;
+}
+
 }  // namespace tercet

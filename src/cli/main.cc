@@ -28,6 +28,7 @@
 #include "server/postgres/system_catalog.h"
 #include "server/sql/template_meaning.h"
 #include "server/sql/views/definition_check.h"
+#include "server/sql/views/native_meaning.h"
 #include "server/worker/isolated_source_read.h"
 
 namespace tercet {
@@ -81,7 +82,8 @@ int RunCommandLine(int argument_count, char** arguments) {
   ReadIntegersAsDecimal(app);
   RefuseEmptyValues(app);
   try {
-    app.parse(argument_count, arguments);
+    const std::vector<std::string> words = SplitEmptyValues({arguments + 1, arguments + argument_count});
+    app.parse(std::vector(words.rbegin(), words.rend()));
     if (!std::cout.flush()) throw EnvironmentError("cannot write to standard output, which is incomplete");
     return 0;
   } catch (const CLI::RuntimeError& error) {
@@ -124,7 +126,7 @@ int main(int argument_count, char** arguments) {
          tercet::kExplainQuery, tercet::postgres::kRunLocalQuery, tercet::postgres::kDescribeFederationQuery,
          tercet::postgres::kInferParameterTypes, tercet::postgres::kAddWideningCasts,
          tercet::postgres::kListAnswerTableNames, tercet::postgres::kPlanAnswerQuery,
-         tercet::postgres::kRunAnswerQuery, tercet::kCheckDefinitions});
+         tercet::postgres::kRunAnswerQuery, tercet::kCheckDefinitions, tercet::kJudgeExpansion});
   }
   tercet::EnableIsolatedCalls();
   return tercet::RunCommandLine(argument_count, arguments);

@@ -9,23 +9,31 @@
 #include "server/sql/views/expansion.h"
 
 namespace tercet {
-namespace {
 
-Definitions LoadDefinitions(const QueryFiles& files,
-                            const std::function<Definitions()>& list_stored_definitions) {
-  if (!files.views_path.empty()) return ApplyStatements({}, ReadQueryFiles({files.views_path})[0].sql);
-  return list_stored_definitions && !files.paths.empty() ? list_stored_definitions() : Definitions();
+QueryContext MakeQueryContext(Client& client, const std::string& recipient) {
+  const auto get_federation = [&] {
+    client.FollowPolicyChange();
+    return client.GetFederation();
+  };
+  return {get_federation, [&] { return client.ListDefinitions(recipient); }};
 }
 
-}  // namespace
+Definitions QueryFiles::LoadDefinitions(const std::function<Definitions()>& list_stored_definitions) const {
+  if (!views_path.empty()) return ApplyStatements({}, ReadQueryFiles({views_path})[0].sql);
+  return list_stored_definitions && !paths.empty() ? list_stored_definitions() : Definitions();
+}
 
-std::vector<QueryText> QueryFiles::LoadQueries(
-    const std::function<Definitions()>& list_stored_definitions) const {
+std::vector<QueryText> QueryFiles::LoadQueries(const QueryContext& context) const {
   std::vector<QueryText> queries = ReadQueryFiles(paths);
-  const Definitions definitions = LoadDefinitions(*this, list_stored_definitions);
+  const Definitions definitions = LoadDefinitions(context.list_stored_definitions);
+  std::optional<Federation> federation;
   for (QueryText& query : queries) {
     try {
-      query.sql = ExpandDefinitions(query.sql, definitions).sql;
+      const Expansion expansion = ExpandDefinitions(query.sql, definitions);
+      query.sql = expansion.sql;
+      if (expansion.view_names.empty()) continue;
+      if (!federation) federation = context.get_federation();
+      CheckViewNames(*federation, expansion.view_names);
     } catch (const UserError& error) {
       throw UserError(fmt::format("{}: {}", query.name, error.what()));
     }
@@ -33,10 +41,9 @@ std::vector<QueryText> QueryFiles::LoadQueries(
   return queries;
 }
 
-std::vector<QueryText> QueryFiles::LoadQueriesToApprove(
-    const std::function<Definitions()>& list_stored_definitions) const {
-  std::vector<QueryText> queries = LoadQueries();
-  const std::vector<QueryText> expanded_queries = LoadQueries(list_stored_definitions);
+std::vector<QueryText> QueryFiles::LoadQueriesToApprove(const QueryContext& context) const {
+  std::vector<QueryText> queries = LoadQueries({context.get_federation});
+  const std::vector<QueryText> expanded_queries = LoadQueries(context);
   for (size_t index = 0; index < queries.size(); ++index) {
     if (queries[index].sql == expanded_queries[index].sql) continue;
     throw UserError(
@@ -50,7 +57,7 @@ std::vector<QueryText> QueryFiles::LoadQueriesToApprove(
 std::vector<QueryText> QueryFiles::LoadQueriesToRevoke(
     const std::function<Definitions()>& list_stored_definitions) const {
   std::vector<QueryText> queries = ReadQueryFiles(paths);
-  const Definitions definitions = LoadDefinitions(*this, list_stored_definitions);
+  const Definitions definitions = LoadDefinitions(list_stored_definitions);
   for (QueryText& query : queries)
     CatchRefusal([&] { query.sql = ExpandDefinitions(query.sql, definitions).sql; });
   return queries;

@@ -12,17 +12,27 @@
 
 namespace tercet {
 
+class Client;
+
+struct QueryContext {
+  std::function<Federation()> get_federation;            // only called if a query uses a view
+  std::function<Definitions()> list_stored_definitions;  // may be empty
+};
+
+// With the policy in force, and the definitions of `recipient`. The arguments must outlive the result.
+QueryContext MakeQueryContext(Client& client, const std::string& recipient);
+
 struct QueryFiles {
   std::vector<std::filesystem::path> paths;
   std::filesystem::path views_path;
 
-  // The queries, expanded with the definitions of `views_path`, or else with those of
-  // `list_stored_definitions`. Throws UserError.
-  std::vector<QueryText> LoadQueries(const std::function<Definitions()>& list_stored_definitions = {}) const;
+  // Those of `views_path`, or else those of `list_stored_definitions`.
+  Definitions LoadDefinitions(const std::function<Definitions()>& list_stored_definitions = {}) const;
+  // The queries, expanded with those definitions. Throws UserError.
+  std::vector<QueryText> LoadQueries(const QueryContext& context) const;
   // Throws UserError if a query needs a stored definition, which its author could change after the owner's
   // review.
-  std::vector<QueryText> LoadQueriesToApprove(
-      const std::function<Definitions()>& list_stored_definitions) const;
+  std::vector<QueryText> LoadQueriesToApprove(const QueryContext& context) const;
   // A query that the definitions cannot expand keeps the text of its file, so that no definition prevents a
   // revocation.
   std::vector<QueryText> LoadQueriesToRevoke(

@@ -50,7 +50,9 @@ def test_late_bank_is_read_stale_and_then_omitted(tercet, banks):
     assert result.stdout == compute_expected_csv(DAY2, west=DAY1)
     assert f"stale inputs: loans of west (delivered for {DAY1})" in result.stderr
     assert banks.get_status("second")["queries"][0]["stale_owners"] == ["west"]
-    banks.deliver_tables(DAY2, [*PUNCTUAL_OWNERS, "east"])
+    banks.deliver_tables(DAY2, ["north", "south", "east"])
+    (banks.directory / "rates.csv").write_text("rate\n77\n")
+    tercet.run("snapshot", "add", "rates", "rates.csv", "--as=office", f"--as-of={DAY2}")
     assert "not approved by west for a second answer" in get_refusal(banks, DAY2, deadline="10m")
 
     banks.deliver_tables(DAY3, [*PUNCTUAL_OWNERS, "east"])

@@ -329,10 +329,11 @@ def test_parameters_bind_an_approved_template(
 
 def test_a_described_statement_has_inferred_parameter_types(connection: psycopg.Connection[Any]) -> None:
     sql = b"SELECT 1 FROM sales WHERE sale_id > $1 AND amount < $2 AND region = $3 AND year($4::DATE) = 1"
-    connection.pgconn.prepare(b"untyped", sql)
-    description = connection.pgconn.describe_prepared(b"untyped")
-    names = [psycopg.postgres.types[description.param_type(index)].name for index in range(4)]
-    assert names == ["int8", "numeric", "text", "date"]
+    for listed_types, first_name in (([0] * 4, "int8"), (None, "numeric")):
+        connection.pgconn.prepare(b"", sql, listed_types)
+        description = connection.pgconn.describe_prepared(b"")
+        names = [psycopg.postgres.types[description.param_type(index)].name for index in range(4)]
+        assert names == [first_name, "numeric", "text", "date"]
 
 
 def test_the_messages_of_asyncpg_work(
@@ -344,7 +345,7 @@ def test_the_messages_of_asyncpg_work(
     server.approve_query("asyncpg", bound_sql)
     connection.pgconn.prepare(b"asyncpg", sql.format("$1", "$2").encode())
     connection.pgconn.describe_prepared(b"asyncpg")
-    arguments = [struct.pack("!q", 20), struct.pack("!i", 40)]
+    arguments = [struct.pack("!hhHHH", 1, 0, 0, 0, 20), struct.pack("!q", 40 * 86_400_000_000)]
     result = connection.pgconn.exec_prepared(b"asyncpg", arguments, param_formats=[1, 1], result_format=1)
     assert not result.error_message
     assert [struct.unpack("!q", result.get_value(0, 0) or b"")] == server.compute_expected_rows(bound_sql)

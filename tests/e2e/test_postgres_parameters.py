@@ -123,6 +123,13 @@ def is_permitted_outcome(outcome: Outcome, expected: Outcome, is_refusable: bool
     return has_same_error_class or bool(CAST_ADVICE.match(outcome))
 
 
+def is_altered_by_asyncpg(statement: Statement, expected: Outcome, exact: Outcome, outcome: Outcome) -> bool:
+    if isinstance(expected, str):
+        return "invalid input for query argument" in expected and isinstance(outcome, list)
+    has_fraction = any(re.match(r"(decimal|double):.*\.|timestamp:", value) for value in statement[1])
+    return has_fraction and not is_permitted_outcome(expected, exact, is_refusable=False)
+
+
 @pytest.mark.parametrize("driver", COMMANDS)
 def test_outcomes_equal_those_of_postgresql(driver: str, postgres_url: str, tercet_url: str) -> None:
     if driver in REQUIRED_PATHS and not REQUIRED_PATHS[driver].exists():
@@ -136,6 +143,16 @@ def test_outcomes_equal_those_of_postgresql(driver: str, postgres_url: str, terc
             for offset in range(CONNECTION_COUNT)
         ]
         expected_outcomes = execute_statements(driver, postgres_url, statements, is_reference=True)
+    if driver == "asyncpg":
+        # Where asyncpg truncates a value for PostgreSQL, the rows must be those of the whole value. Where it
+        # rejects one, they may be.
+        exact_outcomes = execute_statements("psycopg", postgres_url, statements, is_reference=True)
+        outcomes = {statement: outcome for part in parts for statement, (outcome,) in part.result().items()}
+        for statement in statements:
+            (expected,) = expected_outcomes[statement]
+            if is_altered_by_asyncpg(statement, expected, exact_outcomes[statement][0], outcomes[statement]):
+                expected_outcomes[statement] = exact_outcomes[statement]
+                refusable_statements.append(statement)
     answered_count = sum(isinstance(outcomes[0], list) for outcomes in expected_outcomes.values())
     assert answered_count > len(statements) / 2
     differences = [

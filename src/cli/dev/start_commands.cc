@@ -45,7 +45,8 @@ void ValidateRecipient(const Federation& federation, const std::string& recipien
 // Does as much as the options allow. Returns false if a query ran and was not released.
 bool RunWorkload(DevFederation& federation, const StartOptions& options) {
   ValidateRecipient(federation.GetFederation(), options.recipient);
-  const std::vector<QueryText> queries = options.files.LoadQueries();
+  const std::vector<QueryText> queries =
+      options.files.LoadQueries({[&] { return federation.GetFederation(); }});
   if (!options.output_directory.empty()) GetSystemFileSystem().CreateDirectories(options.output_directory);
   DevUsers users(federation);
   if (!options.files.views_path.empty())

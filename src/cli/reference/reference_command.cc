@@ -42,14 +42,15 @@ void ReplaceFiles(const fs::path& directory, const std::map<std::string, std::st
 }
 
 void RunReference(const ReferenceOptions& options) {
-  const std::vector<QueryText> queries = options.files.LoadQueries();
+  const Federation federation = LoadFederation(options.federation_file);
+  const std::vector<QueryText> queries =
+      options.files.LoadQueries({[&]() -> const Federation& { return federation; }});
   std::map<std::string, std::string> answers;
   for (const QueryText& query : queries) {
     if (!answers.emplace(query.name + ".csv", "").second)
       throw UserError(fmt::format("two queries are named {}; rename one file", query.name));
   }
-  reference::PooledDatabase database(LoadFederation(options.federation_file), options.data_directory,
-                                     options.optimizes_joins);
+  reference::PooledDatabase database(federation, options.data_directory, options.optimizes_joins);
   size_t failure_count = 0;
   for (const QueryText& query : queries) {
     try {

@@ -93,12 +93,10 @@ auto RetryUntilDeadline(Clock::time_point deadline, const Request& request) {
 
 BatchStatus SubmitBatch(Client& client, const BatchOptions& options, const std::string& batch_id,
                         Clock::time_point deadline) {
-  const auto list_definitions = [&] {
-    return RetryUntilDeadline(deadline, [&] { return client.ListDefinitions(options.recipient); });
-  };
+  const QueryContext context = MakeQueryContext(client, options.recipient);
   const BatchRequest request{
       batch_id,
-      options.files.LoadQueries(list_definitions),
+      RetryUntilDeadline(deadline, [&] { return options.files.LoadQueries(context); }),
       options.recipient,
       RetryUntilDeadline(deadline, [&] { return ResolveVersions(client, options.versions); }),
       options.arguments,
@@ -177,11 +175,11 @@ BatchStatus SubmitOwnBatch(Client& client, const BatchOptions& options, const st
   }
   if (options.approves)
     RetryUntilDeadline(deadline, [&] {
-      return client.Approve({.queries = options.files.LoadQueriesToApprove(
-                                 [&] { return client.ListDefinitions(options.recipient); }),
-                             .recipient = options.recipient,
-                             .file_texts = options.files.ReadFileTexts()},
-                            start_time);
+      return client.Approve(
+          {.queries = options.files.LoadQueriesToApprove(MakeQueryContext(client, options.recipient)),
+           .recipient = options.recipient,
+           .file_texts = options.files.ReadFileTexts()},
+          start_time);
     });
   std::cerr << fmt::format("submitting batch {}\n", batch_id);
   return SubmitBatch(client, options, batch_id, deadline);

@@ -111,11 +111,10 @@ void RunExplain(const ExplainOptions& options) {
     throw CLI::RequiredError("--config or --manifests");
   const std::unique_ptr<Client> client =
       options.manifest_path.empty() ? options.client.MakeClient() : nullptr;
-  const auto list_definitions = [&] {
-    return client ? client->ListDefinitions(options.recipient) : Definitions();
-  };
+  const QueryContext context = client ? MakeQueryContext(*client, options.recipient)
+                                      : QueryContext{[&] { return LoadFederation(options.federation_path); }};
   const std::vector<QueryText> queries =
-      BindExampleArguments(options.files.LoadQueries(list_definitions), options.arguments);
+      BindExampleArguments(options.files.LoadQueries(context), options.arguments);
   if (!options.advised_federation_path.empty()) {
     WriteAdvisedFederation(options, client.get(), queries);
     return;

@@ -110,10 +110,9 @@ void PrintReports(const std::vector<ApprovalReport>& reports,
 void RunApprove(const ReviewOptions& options) {
   const auto start_time = std::chrono::steady_clock::now();
   const std::unique_ptr<Client> client = options.client.MakeClient();
-  const auto list_definitions = [&] { return client->ListDefinitions(options.recipient); };
-  ApprovalRequest request{.queries = options.is_dry_run
-                                         ? options.files.LoadQueries(list_definitions)
-                                         : options.files.LoadQueriesToApprove(list_definitions),
+  const QueryContext context = MakeQueryContext(*client, options.recipient);
+  ApprovalRequest request{.queries = options.is_dry_run ? options.files.LoadQueries(context)
+                                                        : options.files.LoadQueriesToApprove(context),
                           .recipient = client->ResolveRecipient(options.recipient),
                           .is_dry_run = options.is_dry_run,
                           .terms = options.terms,

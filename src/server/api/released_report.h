@@ -30,6 +30,8 @@ struct ReleasedReport {
   uint32_t number = 0;               // unique, and unchanged by later log entries
   std::vector<DatedAnswer> answers;  // by business date, then arguments
   RowSet columns;                    // of the last accepted answer of the latest business date; no rows
+  size_t latest_answer = 0;          // its index in `answers`
+  std::string load_error;            // why that answer cannot be read now; `columns` is then empty
 };
 
 }  // namespace tercet

@@ -16,6 +16,7 @@ namespace tercet::postgres {
 struct StatementResult {
   std::optional<PackedRows> rows;
   std::string command_tag = "SELECT";  // a SELECT's gets its row count appended
+  bool is_repeatable = false;          // the statement had no effect, and its tables can change at any time
 };
 
 // Methods throw UserError or EnvironmentError.
@@ -41,6 +42,9 @@ class Executor {
                                                     const std::vector<std::string>& literals) {
     return literals;
   }
+  // Changes with the definitions and the columns of the tables that `sql` uses. Here `sql` has its
+  // parameters.
+  virtual std::string ComputeSchemaHash(const std::string& /*sql*/) { return ""; }
   // As in client_channel.h.
   virtual bool TakeCancelRequest() { return false; }
   virtual StatementResult ExecuteStatement(const BoundStatement& bound) = 0;

@@ -142,9 +142,11 @@ class ParameterBinder {
       const TypeOid wider_type = SelectWiderType(type, template_types[index]);
       if (wider_type != type && AcceptsType({&index, 1}, wider_type)) type = wider_type;
       const bool has_certain_context = type == kText ? !has_date_text : IsDateOperand(index, type);
-      types.push_back({type, type == ConvertTypeId(syntax_[index].cast_type) ||
-                                 (type == kText && template_types[index] == kText) ||
-                                 (inferred_indexes_.contains(index) && has_certain_context)});
+      const bool is_cast = type == ConvertTypeId(syntax_[index].cast_type);
+      types.push_back({.oid = type,
+                       .is_certain = is_cast || (type == kText && template_types[index] == kText) ||
+                                     (inferred_indexes_.contains(index) && has_certain_context),
+                       .is_cast = is_cast});
     }
     return types;
   }

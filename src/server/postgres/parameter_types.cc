@@ -3,7 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
+#include <span>
+#include <utility>
 
+#include "common/ascii.h"
 #include "server/postgres/error.h"
 #include "server/postgres/parameter_binder.h"
 #include "server/postgres/parameters.h"
@@ -12,7 +16,7 @@
 
 namespace tercet::postgres {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ParameterType, oid, is_certain)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ParameterType, oid, is_certain, is_cast)
 
 namespace {
 
@@ -39,20 +43,50 @@ std::string FormatCastAdvice(size_t index) {
       index + 1);
 }
 
-// The parameters that `sql` casts to a NUMERIC without a precision.
-std::vector<size_t> ListDefaultScaleCasts(const std::string& sql) {
+PostgresError MakeCastError(size_t index, std::string_view problem, const char* cast, const char* other) {
+  return {sqlstate::kIndeterminateDatatype,
+          fmt::format("parameter ${0} {1}; write ${0}::{2} or ${0}::{3}", index + 1, problem, cast, other)};
+}
+
+PostgresError MakeTimeError(size_t index) {
+  return MakeCastError(index, "has a time of day, but its context is a date", "TIMESTAMP", "DATE");
+}
+
+// The tokens that `sql` casts to a NUMERIC without a precision, alone or in parentheses.
+std::vector<SqlToken> ListDefaultScaleOperands(const std::string& sql) {
   std::vector<SqlToken> tokens = TokenizeSql(sql);
-  std::vector<size_t> indexes;
-  tokens.resize(tokens.size() + 4);
-  for (auto token = tokens.begin(); token != tokens.end(); ++token) {
-    if (token->kind != SqlToken::Kind::kParameter || !(token[1].Matches("as") || token[1].Matches(":")))
-      continue;
-    const auto name = token + (token[1].Matches("as") ? 2 : 3);
-    if ((name->Matches("numeric") || name->Matches("decimal") || name->Matches("dec")) &&
-        !name[1].Matches("("))
-      indexes.push_back(CountParameters(token->text) - 1);
+  std::vector<SqlToken> operands;
+  const size_t token_count = tokens.size();
+  tokens.resize(token_count + 4);
+  for (size_t index = 0; index < token_count; ++index) {
+    size_t depth = 0;
+    while (depth < index && tokens[index - depth - 1].Matches("(") && tokens[index + depth + 1].Matches(")"))
+      ++depth;
+    const auto cast = std::span(tokens).subspan(index + depth + 1);
+    if (!cast[0].Matches("as") && !cast[0].Matches(":")) continue;
+    const auto type = cast.subspan(cast[0].Matches("as") ? 1 : 2);
+    const std::string name = ConvertToLowerCase(type[0].GetValue());
+    if ((name == "numeric" || name == "decimal" || name == "dec") && !type[1].Matches("("))
+      operands.push_back(tokens[index]);
   }
-  return indexes;
+  return operands;
+}
+
+// Whether DECIMAL(18,3) rounds the number or the string in `literal`.
+bool ExceedsDefaultScale(std::string_view literal) {
+  constexpr int kDefaultScale = 3;
+  for (const SqlToken& token : TokenizeSql(literal)) {
+    if (token.kind != SqlToken::Kind::kNumber && token.kind != SqlToken::Kind::kString) continue;
+    const std::string text = token.GetValue();
+    const size_t exponent_offset = std::min(text.find_first_of("eE"), text.size());
+    int16_t exponent = 0;
+    if (exponent_offset < text.size()) {
+      const size_t digit_offset = exponent_offset + (text[exponent_offset + 1] == '+' ? 2 : 1);
+      std::from_chars(text.data() + digit_offset, text.data() + text.size(), exponent);
+    }
+    return std::cmp_greater(CountFractionDigits(text.substr(0, exponent_offset)), kDefaultScale + exponent);
+  }
+  return false;
 }
 
 std::vector<ParameterType> InferInChildProcess(const BindingInput& input,
@@ -91,7 +125,10 @@ std::vector<ParameterType> InferParameterTypes(const BindingInput& input,
   std::vector<ParameterType> types = std::ranges::any_of(declared_types, IsStringType)
                                          ? InferInChildProcess(input, declared_types, templates)
                                          : std::vector<ParameterType>(declared_types.size());
-  for (const size_t index : ListDefaultScaleCasts(input.sql)) types[index].has_default_scale = true;
+  for (const SqlToken& operand : ListDefaultScaleOperands(input.sql)) {
+    if (operand.kind == SqlToken::Kind::kParameter)
+      types[CountParameters(operand.text) - 1].has_default_scale = true;
+  }
   for (size_t index = 0; index < types.size(); ++index) {
     const TypeOid declared_type = declared_types[index];
     if (!IsStringType(declared_type)) {
@@ -107,21 +144,16 @@ std::vector<ParameterType> InferParameterTypes(const BindingInput& input,
 
 std::string FormatTypedParameter(size_t index, const ParameterType& type, bool is_binary,
                                  std::string_view value) {
-  const auto make_error = [&](std::string_view problem, const char* cast, const char* other) {
-    return PostgresError(
-        sqlstate::kIndeterminateDatatype,
-        fmt::format("parameter ${0} {1}; write ${0}::{2} or ${0}::{3}", index + 1, problem, cast, other));
-  };
   if (type.oid == kUnspecified) FailIndeterminateType(index);
   if (const std::optional<TemporalText> text = ParseTemporalText(value);
       text && !type.is_certain && !is_binary) {
     if (type.oid == kDate && text->microseconds != 0) {
-      throw make_error("has a time of day, but its context is a date", "TIMESTAMP", "DATE");
+      throw MakeTimeError(index);
     }
     // JDBC sends dates and timestamps in this form, and without a type.
     if (type.oid == kText && text->has_jdbc_offset) {
-      throw make_error("has no type, and as text it would keep its time zone offset",
-                       text->time.empty() ? "DATE" : "TIMESTAMP", "TEXT");
+      throw MakeCastError(index, "has no type, and as text it would keep its time zone offset",
+                          text->time.empty() ? "DATE" : "TIMESTAMP", "TEXT");
     }
   }
   std::string literal;
@@ -133,12 +165,43 @@ std::string FormatTypedParameter(size_t index, const ParameterType& type, bool i
                         fmt::format("parameter ${} {}{}", index + 1, error.what(),
                                     has_advice ? "; for another type, " + FormatCastAdvice(index) : ""));
   }
-  constexpr size_t kDefaultScale = 3;
-  if (type.has_default_scale &&
-      CountFractionDigits(literal.substr(0, literal.find_last_not_of(")'") + 1)) > kDefaultScale)
-    throw make_error("would be rounded to 3 decimal digits by a NUMERIC without a scale", "DECIMAL(18,6)",
-                     "FLOAT8");
+  if (type.has_default_scale && ExceedsDefaultScale(literal))
+    throw MakeCastError(index, "would be rounded to 3 decimal digits by a NUMERIC without a scale",
+                        "DECIMAL(18,6)", "FLOAT8");
   return literal;
+}
+
+void CheckDefaultScaleLiterals(const std::string& sql) {
+  for (const SqlToken& operand : ListDefaultScaleOperands(sql)) {
+    if (operand.kind != SqlToken::Kind::kString || !ExceedsDefaultScale(operand.text)) continue;
+    throw PostgresError(
+        sqlstate::kIndeterminateDatatype,
+        fmt::format("{0:.60} would be rounded to 3 decimal digits by a NUMERIC without a scale; write "
+                    "{0:.60}::DECIMAL(18,6), or use the driver's extended query mode",
+                    operand.text));
+  }
+}
+
+TypeOid SelectTransferType(const ParameterType& type) {
+  if (type.oid == kInt2 || type.oid == kInt4 || type.oid == kInt8) return kNumeric;
+  return type.oid == kDate && !type.is_cast ? kTimestamp : type.oid;
+}
+
+std::string FormatTransferredParameter(size_t index, const ParameterType& type, std::string_view value) {
+  std::string text =
+      FormatTypedParameter(index, {SelectTransferType(type), /*is_certain=*/true}, /*is_binary=*/true, value);
+  if (type.oid == kDate) {
+    text = TokenizeSql(text).back().GetValue();
+    if (const std::optional<TemporalText> parts = ParseTemporalText(text); parts && parts->microseconds != 0)
+      throw MakeTimeError(index);
+  } else {
+    std::erase_if(text, [](char character) { return character == '(' || character == ')'; });
+    const size_t point_offset = std::min(text.find('.'), text.size());
+    if (text.find_first_not_of(".0", point_offset) != std::string::npos)
+      throw MakeCastError(index, "has a fraction, but its context is an integer", "DECIMAL(18,6)", "FLOAT8");
+    text.resize(point_offset);
+  }
+  return FormatTypedParameter(index, type, /*is_binary=*/false, text);
 }
 
 void FailIndeterminateType(size_t index) {

@@ -18,6 +18,7 @@ struct ParameterType {
   // The statement can mean no other type, so this one applies even to a value that seems to have another.
   bool is_certain = false;
   bool has_default_scale = false;  // it is cast to NUMERIC, which in DuckDB is DECIMAL(18,3)
+  bool is_cast = false;            // the statement casts it to `oid`
 };
 
 extern const IsolatedFunction kInferParameterTypes;
@@ -33,6 +34,13 @@ std::vector<ParameterType> InferParameterTypes(const BindingInput& input,
 // if `type` is indeterminate, or if it is not certain and would misread a date or a timestamp.
 std::string FormatTypedParameter(size_t index, const ParameterType& type, bool is_binary,
                                  std::string_view value);
+// Throws if `sql` rounds a quoted number by a cast to NUMERIC, as which a driver may write a parameter.
+void CheckDefaultScaleLiterals(const std::string& sql);
+// The type in which a client should send a value for `type`, so that it need not drop a fraction or a time.
+TypeOid SelectTransferType(const ParameterType& type);
+// FormatTypedParameter for a `value` in the binary format of a wider transfer type. Throws unless `type`
+// holds it.
+std::string FormatTransferredParameter(size_t index, const ParameterType& type, std::string_view value);
 [[noreturn]] void FailIndeterminateType(size_t index);
 
 }  // namespace tercet::postgres

@@ -14,6 +14,7 @@ namespace tercet::postgres {
 struct RowDescription {
   std::vector<std::string> column_names;  // empty: NoData
   std::vector<SqlType> column_types;
+  std::string schema_hash;  // Executor::ComputeSchemaHash, from before the columns were determined
 };
 
 // The indexes of the parameters of `sql` that may choose what a column holds and so its name: as a value of

@@ -217,6 +217,7 @@ void Session::HandleParse(FieldReader reader) {
   reader.CheckEnd();
   if (SplitStatements(TokenizeSql(statement.sql)).size() > 1)
     throw UserError("a prepared statement cannot contain several statements");
+  statement.listed_type_count = types.size();
   types.resize(std::max(types.size(), CountParameters(statement.sql)));
   std::ranges::replace(types, TypeOid::kUnknown, TypeOid::kUnspecified);
   AddEntry(statements_, name, std::move(statement), kMaxPreparedStatementCount, "prepared statement",
@@ -229,6 +230,7 @@ void Session::HandleBind(FieldReader reader) {
   PreparedStatement& statement = GetStatement(reader.ReadString());
   Portal portal = ReadParameterLiterals(reader, statement);
   portal.binary_flags = ReadBinaryFlags(reader);
+  portal.statement_sql = statement.sql;
   portal.statement_description = statement.description;
   portal.description = *statement.description;
   portal.has_name_parameter = !ListColumnNameParameters(statement.sql).empty();
@@ -241,27 +243,25 @@ void Session::HandleDescribe(FieldReader reader) {
   const auto [is_statement, name] = ReadTarget(reader);
   if (!is_statement) {
     Portal& portal = GetPortal(name);
-    *portal.statement_description = portal.description =
-        SendDescription(DescribeRows(portal.bound), portal.binary_flags, portal.scale_probe_sql);
+    std::string schema_hash = ComputeSchemaHash(portal.statement_sql);
+    *portal.statement_description = portal.description = SendDescription(
+        DescribeRows(portal.bound), portal.binary_flags, portal.scale_probe_sql, std::move(schema_hash));
     portal.is_described = true;
     return;
   }
   PreparedStatement& statement = GetStatement(name);
+  RevalidateStatement(statement);
+  statement.described_types = ListDescribedTypes(statement);
   std::string description;
-  AppendBigEndian(description, static_cast<uint16_t>(statement.declared_types.size()));
-  for (size_t index = 0; index < statement.declared_types.size(); ++index) {
-    // Clients such as asyncpg leave the types open, and encode their values as the server describes them.
-    TypeOid type = GetParameterTypes(statement)[index].oid;
-    if (type == TypeOid::kUnspecified) FailIndeterminateType(index);
-    if (statement.declared_types[index] != TypeOid::kUnspecified) type = statement.declared_types[index];
-    AppendBigEndian(description, static_cast<uint32_t>(type == TypeOid::kUnknown ? TypeOid::kText : type));
-  }
+  AppendBigEndian(description, static_cast<uint16_t>(statement.described_types.size()));
+  for (const TypeOid type : statement.described_types)
+    AppendBigEndian(description, static_cast<uint32_t>(type));
   stream_.SendMessage('t', description);
   std::string scale_probe_sql;
   const std::optional<RowSet> rows = DescribeWithPlaceholders(statement, scale_probe_sql);
   if (executor_.TakeCancelRequest())
     throw PostgresError(sqlstate::kQueryCanceled, "the statement was cancelled during its description");
-  *statement.description = SendDescription(rows, {}, scale_probe_sql);
+  *statement.description = SendDescription(rows, {}, scale_probe_sql, statement.schema_hash);
 }
 
 std::optional<RowSet> Session::DescribeWithPlaceholders(PreparedStatement& statement,
@@ -298,6 +298,32 @@ void Session::HandleClose(FieldReader reader) {
   stream_.SendMessage('3');
 }
 
+std::string Session::ComputeSchemaHash(const std::string& sql) {
+  const std::vector<SqlToken> tokens = TokenizeSql(sql);
+  const auto statements = SplitStatements(tokens);
+  if (statements.empty() || IsSessionStatement(statements[0])) return "";
+  return executor_.ComputeSchemaHash(sql);
+}
+
+void Session::RevalidateStatement(PreparedStatement& statement) {
+  const std::string schema_hash = ComputeSchemaHash(statement.sql);
+  if (std::exchange(statement.schema_hash, schema_hash) != schema_hash) statement.parameter_types.reset();
+}
+
+std::vector<TypeOid> Session::ListDescribedTypes(PreparedStatement& statement) {
+  std::vector<TypeOid> types = statement.declared_types;
+  for (size_t index = 0; index < types.size(); ++index) {
+    const ParameterType& type = GetParameterTypes(statement)[index];
+    if (type.oid == TypeOid::kUnspecified) FailIndeterminateType(index);
+    if (types[index] != TypeOid::kUnspecified) continue;
+    // A client that lists no types, such as asyncpg, converts each value to the type that the server
+    // describes.
+    types[index] = index < statement.listed_type_count ? type.oid : SelectTransferType(type);
+    if (types[index] == TypeOid::kUnknown) types[index] = TypeOid::kText;
+  }
+  return types;
+}
+
 const std::vector<ParameterType>& Session::GetParameterTypes(PreparedStatement& statement) {
   if (!statement.parameter_types)
     statement.parameter_types = executor_.InferParameterTypes(statement.sql, statement.declared_types);
@@ -306,6 +332,9 @@ const std::vector<ParameterType>& Session::GetParameterTypes(PreparedStatement& 
 
 Session::Portal Session::ReadParameterLiterals(FieldReader& reader, PreparedStatement& statement) {
   const std::vector<ParameterValue> values = ReadParameterValues(reader, statement.declared_types);
+  if (std::ranges::any_of(statement.declared_types, IsStringType)) RevalidateStatement(statement);
+  if (!statement.described_types.empty() && statement.described_types != ListDescribedTypes(statement))
+    throw StaleDescriptionError("the types of the parameters have changed; prepare the statement again");
   const std::string named_sql = BindColumnNames(statement.sql, statement.declared_types, values);
   const std::vector<ParameterType> types =
       named_sql.empty() || statement.parameter_types
@@ -316,7 +345,12 @@ Session::Portal Session::ReadParameterLiterals(FieldReader& reader, PreparedStat
   for (size_t index = 0; index < values.size(); ++index) {
     const auto& [bytes, is_binary] = values[index];
     if (!bytes) continue;
-    untyped_literals[index] = literals[index] = FormatTypedParameter(index, types[index], is_binary, *bytes);
+    const bool is_widened = is_binary && !statement.described_types.empty() &&
+                            index >= statement.listed_type_count &&
+                            SelectTransferType(types[index]) != types[index].oid;
+    untyped_literals[index] = literals[index] =
+        is_widened ? FormatTransferredParameter(index, types[index], *bytes)
+                   : FormatTypedParameter(index, types[index], is_binary, *bytes);
     if (is_binary || IsStringType(types[index].oid)) continue;
     // Owners write JDBC's date without its offset.
     if (const auto text = ParseTemporalText(*bytes); text && text->has_jdbc_offset && text->time.empty()) {
@@ -354,8 +388,16 @@ StatementResult Session::RunPortal(const Portal& portal) {
   if (!portal.description) return RunStatement(portal.bound);
   const bool is_answer = std::holds_alternative<AnswerStatement>(ParseStatement(portal.bound.sql));
   const std::string message =
-      "the parameters' values changed the described result columns; cast each parameter, or prepare the "
-      "statement again";
+      "the parameters' values, a view or a report changed the described result columns; cast each parameter, "
+      "or "
+      "prepare the statement again";
+  // Under the same schema, only a parameter's value can have changed a name.
+  const auto matches_description = [&](const PackedRows& rows, bool has_fixed_names) {
+    return MatchesDescription(
+        rows, *portal.description,
+        has_fixed_names || (rows.column_names != portal.description->column_names &&
+                            ComputeSchemaHash(portal.statement_sql) != portal.description->schema_hash));
+  };
   // Before a batch runs, since a driver may repeat the statement.
   if (const std::optional<RowSet> columns = portal.is_described ? std::nullopt : DescribeRows(portal.bound)) {
     if (is_answer && portal.description->column_types.empty()) {
@@ -363,19 +405,19 @@ StatementResult Session::RunPortal(const Portal& portal) {
                           "this client fixes the result columns before it binds parameters; write the "
                           "arguments of tercet.answer as literals");
     }
-    if (!MatchesDescription(RowSet{columns->column_names, columns->column_types}, *portal.description,
-                            is_answer || portal.has_name_parameter))
+    if (!matches_description(RowSet{columns->column_names, columns->column_types},
+                             is_answer || portal.has_name_parameter))
       throw StaleDescriptionError(message);
   }
   StatementResult result = RunStatement(portal.bound);
-  if (result.rows && !MatchesDescription(*result.rows, *portal.description, is_answer))
-    throw PostgresError(sqlstate::kFeatureNotSupported, message);
-  return result;
+  if (!result.rows || matches_description(*result.rows, is_answer)) return result;
+  if (result.is_repeatable) throw StaleDescriptionError(message);
+  throw PostgresError(sqlstate::kFeatureNotSupported, message);
 }
 
 RowDescription Session::SendDescription(const std::optional<RowSet>& rows,
                                         const std::vector<bool>& binary_flags,
-                                        const std::string& scale_probe_sql) {
+                                        const std::string& scale_probe_sql, std::string schema_hash) {
   if (!rows) {
     stream_.SendMessage('n');
     return {};
@@ -389,7 +431,7 @@ RowDescription Session::SendDescription(const std::optional<RowSet>& rows,
           probe_types.size() == columns.size() && probe_types[index] == columns[index].type;
   }
   stream_.SendMessage('T', EncodeRowDescription(columns));
-  return {rows->column_names, rows->column_types};
+  return {rows->column_names, rows->column_types, std::move(schema_hash)};
 }
 
 void Session::SendResult(Portal& portal, size_t max_row_count) {
@@ -440,8 +482,10 @@ std::string Session::RunSessionStatement(std::span<const SqlToken> tokens) {
   }
   if (std::ranges::any_of(tokens, [](const SqlToken& token) { return token.Matches("to"); }))
     return "ROLLBACK";
-  is_in_transaction_ = keyword == "begin" || keyword == "start";
-  if (is_in_transaction_) return "BEGIN";
+  const bool is_begin = keyword == "begin" || keyword == "start";
+  const bool is_chained = tokens.back().Matches("chain") && !tokens[tokens.size() - 2].Matches("no");
+  is_in_transaction_ = is_begin || (is_in_transaction_ && is_chained);
+  if (is_begin) return "BEGIN";
   return keyword == "commit" || keyword == "end" ? "COMMIT" : "ROLLBACK";
 }
 

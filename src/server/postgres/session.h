@@ -32,13 +32,17 @@ class Session {
   struct PreparedStatement {
     std::string sql;
     std::vector<TypeOid> declared_types;
-    std::optional<std::vector<ParameterType>> parameter_types;  // fixed by the first Describe or Bind
+    size_t listed_type_count = 0;                               // of `declared_types`, in the Parse message
+    std::optional<std::vector<ParameterType>> parameter_types;  // under `schema_hash`
+    std::string schema_hash;
+    std::vector<TypeOid> described_types;  // in which the client encodes its values; empty before Describe
     // The last one that the client received for the statement or one of its portals.
     std::shared_ptr<std::optional<RowDescription>> description =
         std::make_shared<std::optional<RowDescription>>();
   };
   struct Portal {
     BoundStatement bound;
+    std::string statement_sql;
     std::vector<bool> binary_flags;  // of the columns: none for text, one for all, or one for each
     std::shared_ptr<std::optional<RowDescription>> statement_description;
     std::optional<RowDescription> description;  // by which the client decodes the rows
@@ -58,6 +62,11 @@ class Session {
   void HandleClose(FieldReader reader);
   void SendReadyForQuery();
 
+  // Empty for a statement that the executor does not run.
+  std::string ComputeSchemaHash(const std::string& sql);
+  // Forgets the parameters' types if the schema has changed since they were inferred.
+  void RevalidateStatement(PreparedStatement& statement);
+  std::vector<TypeOid> ListDescribedTypes(PreparedStatement& statement);
   const std::vector<ParameterType>& GetParameterTypes(PreparedStatement& statement);
   // Sets only `bound` and `scale_probe_sql`.
   Portal ReadParameterLiterals(FieldReader& reader, PreparedStatement& statement);
@@ -71,7 +80,7 @@ class Session {
   // Sends RowDescription or NoData. It states no scale that the next value of a `numeric` parameter can
   // change.
   RowDescription SendDescription(const std::optional<RowSet>& rows, const std::vector<bool>& binary_flags,
-                                 const std::string& scale_probe_sql);
+                                 const std::string& scale_probe_sql, std::string schema_hash);
   // `max_row_count` 0 sends all remaining rows.
   void SendResult(Portal& portal, size_t max_row_count);
   StatementResult RunStatement(const BoundStatement& bound);

@@ -3,18 +3,32 @@
 #include <sstream>
 
 #include "common/crypto.h"
+#include "server/postgres/answer_tables/answer_table.h"
 #include "server/postgres/error.h"
 #include "server/postgres/parameter_casts.h"
 #include "server/postgres/parameter_types.h"
 #include "server/postgres/parameters.h"
 #include "server/postgres/retry_call.h"
 #include "server/postgres/system_catalog.h"
+#include "server/sql/query_identity.h"
 #include "server/sql/views/expansion.h"
 
 namespace tercet::postgres {
 namespace {
 
 RowSet MakeEmptyPlan() { return {{"QUERY PLAN"}, {kVarcharType}}; }
+
+// Whether `sql` names a table of the federation or an answer table, and no catalog.
+bool MayReadLoggedTable(const Federation& federation, const std::string& sql) {
+  std::string identifiers;
+  for (const SqlToken& token : TokenizeSql(sql)) {
+    const std::string name = GetIdentifier(token);
+    if (name.starts_with("pg_") || name == "information_schema") return false;
+    if (name == kAnswerSchema) return true;
+    if (!name.empty()) identifiers.append(token.text).push_back(' ');
+  }
+  return NamesFederationTable(federation, identifiers);
+}
 
 }  // namespace
 
@@ -89,6 +103,10 @@ BindingInput StatementExecutor::PrepareBinding(const std::string& sql) {
 
 StatementResult StatementExecutor::ExecuteStatement(const BoundStatement& unexpanded) {
   const BoundStatement bound = ExpandStatement(unexpanded);
+  if (std::holds_alternative<QueryStatement>(ParseStatement(bound.sql))) {
+    CheckQuotedSpaces(bound.sql);
+    CheckDefaultScaleLiterals(bound.sql);
+  }
   if (std::exchange(described_sql_, "") != bound.sql) described_rows_.reset();
   if (described_rows_) return {std::exchange(described_rows_, std::nullopt)};
   return std::visit(
@@ -146,14 +164,35 @@ StatementResult StatementExecutor::Execute(const DefinitionStatement& statement)
 
 std::string StatementExecutor::ExpandQuery(const std::string& sql) { return ExpandStatement({sql}).sql; }
 
+Definitions StatementExecutor::WaitForDefinitions() {
+  try {
+    return RetryCall(client_, /*advice=*/"",
+                     [&] { return services_.list_definitions(/*allows_stale=*/false); });
+  } catch (const InterruptedRetryError&) {
+    throw PostgresError(sqlstate::kQueryCanceled, "the statement was cancelled before it was submitted");
+  }
+}
+
+std::string StatementExecutor::ComputeSchemaHash(const std::string& sql) {
+  const Statement statement = ParseStatement(sql);
+  const auto* explain = std::get_if<ExplainStatement>(&statement);
+  const BindingInput input = PrepareBinding(ExpandQuery(explain != nullptr ? explain->sql : sql));
+  return ComputeSha256(input.sql + input.tables.dump());
+}
+
 BoundStatement StatementExecutor::ExpandStatement(BoundStatement bound) {
-  // A statement that uses no definition must not wait for the log.
+  // A local statement that uses no definition must not wait for the log. For any other, a coordinator that is
+  // catching up may lack the definitions.
   if (!std::holds_alternative<QueryStatement>(ParseStatement(bound.sql)) ||
-      ExpandDefinitions(bound.sql, services_.list_definitions(/*allows_stale=*/true)).used_names.empty())
+      (!MayReadLoggedTable(federation_, bound.sql) &&
+       ListUsedDefinitions(bound.sql, services_.list_definitions(/*allows_stale=*/true)).empty()))
     return bound;
-  const Definitions definitions =
-      RetryCall(client_, /*advice=*/"", [&] { return services_.list_definitions(/*allows_stale=*/false); });
-  const auto expand_text = [&](std::string& sql) { sql = ExpandDefinitions(sql, definitions).sql; };
+  const Definitions definitions = WaitForDefinitions();
+  const auto expand_text = [&](std::string& sql) {
+    Expansion expansion = ExpandDefinitions(sql, definitions);
+    CheckViewNames(federation_, expansion.view_names);
+    sql = std::move(expansion.sql);
+  };
   expand_text(bound.sql);
   expand_text(bound.uncast_sql);
   std::ranges::for_each(bound.untyped_texts, expand_text);
@@ -179,7 +218,7 @@ std::optional<PackedRows> StatementExecutor::AnswerLocally(const BoundStatement&
 StatementResult StatementExecutor::ExecuteQuery(const BoundStatement& bound) {
   if (std::optional<PackedRows> rows = answer_reader_.RunQuery(bound.sql)) {
     batch_runner_.CheckNulCharacters(*rows, "ID");
-    return {std::move(rows)};
+    return {.rows = std::move(rows), .is_repeatable = true};
   }
   if (std::optional<PackedRows> rows = AnswerLocally(bound)) return {std::move(rows)};
   return {batch_runner_.RunQuery(bound)};

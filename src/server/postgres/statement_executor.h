@@ -9,6 +9,7 @@
 #include "server/postgres/batch_runner.h"
 #include "server/postgres/executor.h"
 #include "server/postgres/statement.h"
+#include "server/sql/views/definition.h"
 
 namespace tercet::postgres {
 
@@ -32,6 +33,7 @@ class StatementExecutor : public Executor {
   std::vector<std::string> AddWideningCasts(const std::string& sql,
                                             const std::vector<TypeOid>& declared_types,
                                             const std::vector<std::string>& literals) override;
+  std::string ComputeSchemaHash(const std::string& sql) override;
   bool TakeCancelRequest() override { return client_.TakeCancelRequest(); }
   StatementResult ExecuteStatement(const BoundStatement& unexpanded) override;
 
@@ -42,6 +44,7 @@ class StatementExecutor : public Executor {
   StatementResult Execute(const AnswerStatement& statement);
   StatementResult Execute(const StatusStatement& statement);
   StatementResult Execute(const DefinitionStatement& statement);
+  Definitions WaitForDefinitions();
   // With this organization's current views and macros. Only a QueryStatement changes.
   std::string ExpandQuery(const std::string& sql);
   BoundStatement ExpandStatement(BoundStatement bound);

@@ -116,6 +116,19 @@ std::string ComputeCanonicalId(const std::string& sql) {
   return query_template->ComputeId();
 }
 
+void CheckQuotedSpaces(std::string_view sql) {
+  bool is_misled = false;
+  for (const SqlToken& token : TokenizeSql(sql)) {
+    is_misled |= HasMisleadingBlockComment(token.separator) || MisleadsSpaceReplacement(token);
+    if (!is_misled || !ContainsAnyUnicodeSpace(token.text)) continue;
+    throw UserError(
+        fmt::format("DuckDB would replace the Unicode space in {:.80}, since a quote in a block comment or "
+                    "an escaped quote "
+                    "precedes it; remove that comment, or double the quote",
+                    EscapeInvisibleCharacters(token.text)));
+  }
+}
+
 void CheckWordBoundaries(std::string_view sql) {
   bool is_misled = false;
   for (const SqlToken& token : TokenizeSql(sql)) {

@@ -21,6 +21,9 @@ std::string ComputeCanonicalId(const std::string& sql);
 // Throws UserError if DuckDB could find other word boundaries in `sql` than a reader does.
 void CheckWordBoundaries(std::string_view sql);
 
+// Throws UserError if DuckDB could take a Unicode space within quotes for one outside them, and replace it.
+void CheckQuotedSpaces(std::string_view sql);
+
 // Sentences about the parts of `sql` that a reader could mistake: comments within it, and unquoted names with
 // characters outside ASCII.
 std::vector<std::string> ListReadingNotes(std::string_view sql);

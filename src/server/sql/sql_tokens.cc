@@ -148,6 +148,13 @@ bool ContainsUnicodeSpace(std::string_view separator) {
   return !separator.empty();
 }
 
+bool ContainsAnyUnicodeSpace(std::string_view text) {
+  for (; !text.empty(); text.remove_prefix(1)) {
+    if (static_cast<unsigned char>(text[0]) >= 0x80 && MeasureSpace(text) != kUnterminated) return true;
+  }
+  return false;
+}
+
 std::string_view GetSourceText(std::span<const SqlToken> tokens) {
   if (tokens.empty()) return {};
   return {tokens.front().text.begin(), tokens.back().text.end()};

@@ -26,6 +26,8 @@ struct SqlToken {
 std::vector<SqlToken> TokenizeSql(std::string_view sql);
 // Whether the `separator` of a token has, outside its comments, a white space character that is not ASCII.
 bool ContainsUnicodeSpace(std::string_view separator);
+// Likewise for all of `text`.
+bool ContainsAnyUnicodeSpace(std::string_view text);
 // The text from the first to the last of `tokens`, which are consecutive.
 std::string_view GetSourceText(std::span<const SqlToken> tokens);
 

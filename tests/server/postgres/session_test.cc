@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
+
 #include "server/postgres/error.h"
 #include "server/postgres/settings.h"
 #include "server/postgres/startup.h"
@@ -84,6 +86,39 @@ TEST(SessionTest, OnlyExecuteRunsAStatementAndOnlyOnce) {
                                            kExecuteTwoRows + kSync + kTerminate);
   EXPECT_EQ(transcript.types, "12tTTDDsDCCZ");
   EXPECT_EQ(transcript.execution_count, 1);
+}
+
+// Its table changes from `before` to `after` with the first execution, as an answer table can.
+struct ChangingExecutor : Executor {
+  ChangingExecutor(RowSet before, RowSet after) : rows{std::move(before), std::move(after)} {}
+
+  std::optional<RowSet> DescribeStatement(const BoundStatement& /*bound*/) override {
+    return rows.at(version);
+  }
+  std::string ComputeSchemaHash(const std::string& /*sql*/) override { return std::to_string(version); }
+  StatementResult ExecuteStatement(const BoundStatement& /*bound*/) override {
+    return {.rows = rows.at(version = 1), .is_repeatable = true};
+  }
+
+  std::array<RowSet, 2> rows;
+  size_t version = 0;
+};
+
+TEST(SessionTest, ACachedStatementIsPreparedAgainAfterItsColumnsChange) {
+  const std::string execution = kBind + kExecuteTwoRows + kSync;
+  const std::string input = kParse + EncodeMessage('D', "Ss\0"s) + execution + execution + kTerminate;
+  const RowSet described{{"2026"}, {ParseType("INTEGER")}, {{BigInt(1)}}};
+  for (const RowSet& changed : {RowSet{{"2027"}, described.column_types, described.rows},
+                                RowSet{described.column_names, {kBigintType}, {{BigInt(1) << 40}}}}) {
+    MemoryStream bytes(input);
+    MessageStream stream(bytes);
+    ChangingExecutor executor(described, changed);
+    Session(stream, executor).ServeMessages();
+    stream.Flush();
+    const size_t first_error = bytes.output.find("RevalidateCachedQuery");
+    EXPECT_NE(first_error, std::string::npos);
+    EXPECT_NE(bytes.output.rfind("RevalidateCachedQuery"), first_error);
+  }
 }
 
 TEST(SessionTest, APortalOutlivesSyncOnlyInATransaction) {

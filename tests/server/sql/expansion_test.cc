@@ -64,6 +64,73 @@ TEST(ExpansionTest, GivesTheRowsOfDuckDbsOwnViewsAndMacros) {
   }
 }
 
+TEST(ExpansionTest, KeepsAValueWhereParenthesesMeanSomethingElse) {
+  const std::string statements = R"sql(
+CREATE MACRO two() AS 2;
+CREATE MACRO label() AS 'a';
+CREATE MACRO same(a) AS a;
+CREATE MACRO codes() AS [0, 2];
+CREATE MACRO is_among(a, list) AS a IN list;
+CREATE MACRO is_not_among(a, value) AS a NOT IN (value);
+CREATE MACRO no_currency() AS (SELECT l.currency FROM loans l WHERE l.id > 99);
+CREATE MACRO is_large(a) AS a > 30 AND a < 70;
+CREATE MACRO is_zero(a) AS a = 0;
+CREATE MACRO minus(a) AS -a;
+CREATE MACRO costs(rate) AS TABLE SELECT t.from, rate * 2 AS order, rate AS cost FROM (SELECT currency AS from, rate FROM rates) t;
+CREATE MACRO before(bound) AS TABLE FROM loans WHERE opened < bound;
+CREATE MACRO sorted(term) AS TABLE SELECT currency, id FROM loans ORDER BY term, id DESC LIMIT 2;
+CREATE VIEW top AS SELECT id, -id AS negated FROM loans ORDER BY two(), id LIMIT 2;
+)sql";
+  DuckDbConnection plain{DuckDbDatabase()};
+  DuckDbConnection reference{DuckDbDatabase()};
+  plain.Execute(kTables);
+  reference.Execute(kTables + statements);
+  for (const std::string sql : {
+           "SELECT id FROM loans WHERE is_among(currency::VARCHAR, '1,2') ORDER BY id",
+           "SELECT id FROM loans WHERE is_among(currency, [1, 2]) ORDER BY id",
+           "SELECT id FROM loans WHERE currency NOT IN codes() ORDER BY id",
+           "SELECT id FROM loans WHERE currency = ANY(codes()) ORDER BY id",
+           "SELECT count(*) FROM loans WHERE currency NOT IN (no_currency())",
+           "SELECT count(*) FROM loans WHERE is_not_among(currency, (no_currency()))",
+           "SELECT two(), id FROM loans ORDER BY two(), amount DESC LIMIT 3",
+           "SELECT currency, id FROM loans ORDER BY (same(two())) DESC, label(), same(-1), id LIMIT 3",
+           "SELECT two(), count(*) FROM loans GROUP BY two()",
+           "SELECT count(*), sum(id) FROM loans GROUP BY ROLLUP (currency, two()) ORDER BY ALL",
+           "SELECT DISTINCT ON (two()) currency, id FROM loans ORDER BY amount DESC",
+           "SELECT -id AS amount FROM loans ORDER BY same(amount) LIMIT 3",
+           "SELECT * REPLACE (-id AS id) FROM loans ORDER BY same(id) LIMIT 3",
+           "SELECT same(currency), count(*) FROM loans GROUP BY same(currency) ORDER BY same(currency)",
+           "SELECT minus(2), minus(-2.5), -two(), id FROM loans WHERE NOT is_zero(id) AND is_large(amount)",
+           "SELECT sum(cost) FROM costs(5)",
+           "SELECT count(*) FROM before(bound => current_date + INTERVAL (20) YEAR)",
+           "FROM sorted(1)",
+           "FROM top ORDER BY id",
+       }) {
+    const std::string expanded = ExpandSql(sql, statements);
+    EXPECT_EQ(plain.QueryRows(expanded).rows, reference.QueryRows(sql).rows) << expanded;
+  }
+}
+
+TEST(ExpansionTest, RefusesATextThatDuckDbReadsDifferently) {
+  for (const auto& [statements, sql] : std::map<std::string, std::string>{
+           {"CREATE MACRO m(x) AS list_transform([1], x -> x + 1)", "SELECT m(id) FROM loans"},
+           {"CREATE MACRO ifnull(x, y) AS y", "SELECT ifnull(1, 2)"},
+           {"CREATE MACRO pair(x, y) AS (x, y)", "SELECT count(*) FROM loans GROUP BY pair(id, amount)"},
+       }) {
+    EXPECT_THAT([&] { ExpandSql(sql, statements); },
+                ThrowsMessage<UserError>(HasSubstr("change the meaning")));
+  }
+}
+
+TEST(ExpansionTest, CountsDefaultArgumentsTowardsItsLimit) {
+  std::string parameters = "p := 1";
+  for (int index = 0; index < 20'000; ++index) parameters += fmt::format(", p{} := 1", index);
+  std::string sql = "SELECT 1";
+  for (int index = 0; index < 1000; ++index) sql += ", m()";
+  EXPECT_THAT([&] { ExpandSql(sql, fmt::format("CREATE MACRO m({}) AS 1", parameters)); },
+              ThrowsMessage<UserError>(HasSubstr("exceeds")));
+}
+
 TEST(ExpansionTest, KeepsTheBytesOfAQueryThatUsesNoDefinition) {
   for (const std::string sql : {
            "SELECT large, net, 'net(1)' AS mixed FROM loans large ORDER BY id, large; -- FROM large\n",

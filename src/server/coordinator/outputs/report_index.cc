@@ -122,11 +122,16 @@ std::vector<ReleasedReport> ReportIndex::ListReports() {
       report.answers.push_back(runs.released->answer);
       if (std::pair order(key.first, runs.released->log_index); order > latest_order) {
         latest_order = std::move(order);
+        report.latest_answer = report.answers.size() - 1;
         latest_batch_id = runs.released->answer.exact_batch_id;
       }
     }
     if (latest_batch_id.empty()) continue;
-    report.columns = LoadColumns(name, latest_batch_id);
+    try {
+      report.columns = LoadColumns(name, latest_batch_id);
+    } catch (const EnvironmentError& error) {
+      report.load_error = error.what();
+    }
     reports.push_back(std::move(report));
   }
   return reports;

@@ -74,6 +74,7 @@ std::vector<ReleasedReport> SelectReports(const std::vector<ReleasedReport>& rep
   std::map<std::string, std::string> spellings;  // by the name in lower case
   for (const std::string& name : names) {
     const ReleasedReport& report = GetReport(reports, name);
+    if (!report.load_error.empty()) throw EnvironmentError(report.load_error);
     const auto [spelling, is_new] = spellings.emplace(ConvertToLowerCase(name), report.name);
     if (is_new) selected.push_back(report);
     if (spelling->second == report.name) continue;
@@ -81,6 +82,22 @@ std::vector<ReleasedReport> SelectReports(const std::vector<ReleasedReport>& rep
                                 spelling->second, report.name));
   }
   return selected;
+}
+
+// Throws EnvironmentError if a purge has removed the answer since it was listed, so that the query starts
+// again.
+PackedRows FetchListedAnswer(const UserServices& services, const std::string& report_name,
+                             const std::string& exact_batch_id) {
+  try {
+    return services.fetch_answer(exact_batch_id, report_name);
+  } catch (const UserError& error) {
+    for (const ReleasedReport& report : services.list_reports()) {
+      if (report.name == report_name &&
+          std::ranges::count(report.answers, exact_batch_id, &DatedAnswer::exact_batch_id) > 0)
+        throw;
+    }
+    throw EnvironmentError(error.what());
+  }
 }
 
 void SendOwnerNotices(ClientChannel& client, const ReleasedReport& report, const LoadedAnswers& answers) {
@@ -106,7 +123,7 @@ void SendOwnerNotices(ClientChannel& client, const ReleasedReport& report, const
 std::vector<ReleasedReport> AnswerReader::ResolveReports(const std::string& sql) {
   const std::set<std::string> names = ListAnswerTableNames(sql);
   if (names.empty()) return {};
-  return SelectReports(RetryUnlessCancelled(client_, services_.list_reports), names);
+  return RetryUnlessCancelled(client_, [&] { return SelectReports(services_.list_reports(), names); });
 }
 
 std::optional<RowSet> AnswerReader::DescribeQuery(const std::string& sql) {
@@ -142,7 +159,14 @@ std::vector<ReleasedReport> AnswerReader::ListCatalogReports(const std::string& 
   };
   if (std::ranges::none_of(TokenizeSql(sql), is_catalog_name)) return {};
   try {
-    return services_.list_reports();
+    std::vector<ReleasedReport> reports = services_.list_reports();
+    std::erase_if(reports, [&](const ReleasedReport& report) {
+      if (!report.load_error.empty())
+        client_.SendNotice(
+            fmt::format("the catalog omits {}.{}: {}", kAnswerSchema, report.name, report.load_error));
+      return !report.load_error.empty();
+    });
+    return reports;
   } catch (const EnvironmentError& error) {
     client_.SendNotice(fmt::format("the catalog omits the schema {}: {}", kAnswerSchema, error.what()));
     return {};
@@ -161,7 +185,7 @@ std::vector<LoadedAnswers> AnswerReader::LoadAnswers(const AnswerQuery& query, c
         throw EnvironmentError(
             fmt::format("waiting for the release of {} in batch {}", report.name, answer.batch_id));
       PackedRows& rows = answers[report_index][index];
-      rows = services_.fetch_answer(answer.exact_batch_id, report.name);
+      rows = FetchListedAnswer(services_, report.name, answer.exact_batch_id);
       byte_count += rows.bytes.size();
       if (byte_count <= kMaxLoadedMib << 20) continue;
       throw PostgresError(

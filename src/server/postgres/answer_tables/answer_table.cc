@@ -9,6 +9,7 @@
 
 #include "common/ascii.h"
 #include "common/row_literal.h"
+#include "server/postgres/answer_tables/column_matching.h"
 
 namespace tercet::postgres {
 namespace {
@@ -40,11 +41,6 @@ constexpr auto kMetadataColumns = std::to_array<MetadataColumn>({
 bool IsReservedName(const std::string& name) {
   const std::string lower_case_name = ConvertToLowerCase(name);
   return lower_case_name == kBusinessDateColumn || lower_case_name.starts_with("tercet_");
-}
-
-std::optional<size_t> FindColumn(const std::vector<std::string>& names, const std::string& name) {
-  const auto match = std::ranges::find(names, ConvertToLowerCase(name), ConvertToLowerCase);
-  return match == names.end() ? std::nullopt : std::optional<size_t>(match - names.begin());
 }
 
 // A value of TypeKind::kOther is stored as its text.
@@ -80,10 +76,8 @@ class TableBuilder {
   }
 
   void InsertAnswer(size_t answer_index, const PackedRows& answer) {
-    std::vector<std::optional<size_t>> sources;
-    sources.reserve(types_.size());
-    for (const std::string& name : report_.columns.column_names)
-      sources.push_back(FindColumn(answer.column_names, name));
+    const std::vector<std::optional<size_t>> sources =
+        MatchColumns(report_, report_.answers.at(answer_index), answer.column_names);
     std::vector<SqlType> source_types;
     std::ranges::transform(answer.column_types, std::back_inserter(source_types), GetStoredType);
     std::vector<SqlRow> rows;

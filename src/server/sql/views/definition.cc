@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 
 #include "common/ascii.h"
 #include "common/error.h"
@@ -55,6 +56,7 @@ std::optional<Command> TakeCommand(Tokens& tokens) {
 
 std::vector<MacroParameter> ParseParameters(Tokens header, Tokens statement) {
   std::vector<MacroParameter> parameters;
+  std::set<std::string> names;
   size_t index = 1;
   if (header.size() == 1) FailSyntax(statement);
   for (const auto& [begin, end] : SplitList(header, index)) {
@@ -62,7 +64,7 @@ std::vector<MacroParameter> ParseParameters(Tokens header, Tokens statement) {
     Tokens rest = header.subspan(begin + 1, end - begin - 1);
     if (name.empty() || (!rest.empty() && (!TakeWords(rest, {":", "="}) || rest.empty())))
       FailSyntax(statement);
-    if (std::ranges::count(parameters, name, &MacroParameter::name) > 0)
+    if (!names.insert(name).second)
       throw UserError(fmt::format("macro {} has two parameters named {}", header[0].text, name));
     parameters.push_back({name, {rest.begin(), rest.end()}});
   }

@@ -4,12 +4,12 @@
 
 #include <algorithm>
 
-#include "catalog/schema.h"
 #include "common/duckdb.h"
 #include "compiler/import/importer.h"
 #include "compiler/import/statement_check.h"
 #include "log/record_json.h"
 #include "server/plans/query_screen.h"
+#include "server/postgres/catalog_tables.h"
 #include "server/sql/views/expansion.h"
 
 namespace tercet {
@@ -28,17 +28,18 @@ std::string FormatUse(const Definition& definition) {
 // Such a definition would change the text, and so end the approval, of queries that were written without it.
 void CheckName(const Federation& federation, const Definition& definition) {
   if (definition.name.starts_with("pg_")) throw UserError("the prefix pg_ is reserved");
-  if (definition.kind == DefinitionKind::kView) {
-    const auto has_name = [&](const auto& table) {
-      return AreIdentifiersEqual(table.first, definition.name);
-    };
-    if (std::ranges::any_of(federation.tables, has_name)) throw UserError("a table has that name");
-  }
-  static const RowSet kReservedNames =
-      DuckDbConnection(DuckDbDatabase())
-          .QueryRows(
-              "SELECT function_name, false FROM duckdb_functions() UNION "
-              "SELECT keyword_name, keyword_category <> 'unreserved' FROM duckdb_keywords()");
+  if (definition.kind == DefinitionKind::kView) CheckViewNames(federation, {definition.name});
+  // DuckDB's parser and binder resolve the last names themselves.
+  static const RowSet kReservedNames = [] {
+    DuckDbConnection connection{DuckDbDatabase()};
+    postgres::CreateCatalogTables(connection, {});
+    return connection.QueryRows(
+        "SELECT function_name, false FROM duckdb_functions() UNION "
+        "SELECT keyword_name, keyword_category <> 'unreserved' FROM duckdb_keywords() UNION "
+        "SELECT unnest(['construct_array', 'date', 'if', 'ifnull', 'percentile_cont', 'percentile_disc', "
+        "'try', "
+        "'unlist']), false");
+  }();
   for (const SqlRow& row : kReservedNames.rows) {
     const bool applies_to_views = std::get<BigInt>(row[1]) != 0;
     if (std::get<std::string>(row[0]) == definition.name &&
@@ -51,7 +52,7 @@ void CheckName(const Federation& federation, const Definition& definition) {
 std::set<std::string> ListUsedNames(const Definitions& definitions, const std::string& name) {
   if (!definitions.contains(name)) return {};
   try {
-    return ExpandDefinitions(FormatUse(ParseDefinition(definitions.at(name))), definitions).used_names;
+    return ListUsedDefinitions(FormatUse(ParseDefinition(definitions.at(name))), definitions);
   } catch (const UserError&) {
     return {};
   }
@@ -81,6 +82,7 @@ json CheckRequestedChange(const json& request) {
           throw UserError(fmt::format("it uses {}, which would be dropped", used_name));
       }
       if (definition.kind == DefinitionKind::kView) {
+        CheckViewNames(catalog.federation, use.view_names);
         BindQuery(database, catalog.federation, use.sql);
       } else {
         importer::ParseSerializerOutput(importer::SerializeSyntaxTree(database, use.sql), use.sql);

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 
+#include "common/ascii.h"
 #include "common/error.h"
 #include "compiler/import/statement_check.h"
 #include "server/sql/views/name_roles.h"
+#include "server/sql/views/native_meaning.h"
 
 namespace tercet {
 namespace {
@@ -23,63 +25,54 @@ void CheckSize(size_t byte_count, size_t limit = importer::kMaxSqlBytes) {
     throw UserError(fmt::format("the expansion of the views and macros exceeds {} bytes", limit));
 }
 
-// Inside a query of `macro`, a column of `argument` could resolve to a table of that query.
-void CheckQualifiedColumns(const Definition& macro, const std::string& argument) {
-  static const Names kKeywords = {"and",   "as",   "between", "case",     "else", "end",
-                                  "false", "from", "in",      "interval", "is",   "like",
-                                  "not",   "null", "or",      "then",     "true", "when"};
-  Names body_names;
-  for (const SqlToken& token : macro.body) body_names.insert(GetIdentifier(token));
-  const std::vector<SqlToken> tokens = TokenizeSql(argument);
-  const std::vector<TokenRole> roles = ClassifyNames(tokens);
-  for (size_t index = 0; index < tokens.size(); ++index) {
-    const std::string name = GetIdentifier(tokens[index]);
-    const bool is_keyword = tokens[index].kind == SqlToken::Kind::kWord && kKeywords.contains(name);
-    if (roles[index].role == NameRole::kValue && !is_keyword) {
-      throw UserError(
-          fmt::format("macro {} uses an argument inside a query; qualify its column {} with a table alias",
-                      macro.name, name));
-    }
-    if (roles[index].role == NameRole::kQualifier && body_names.contains(name)) {
-      throw UserError(fmt::format(
-          "macro {} and its argument both use the name {}; choose another table alias", macro.name, name));
-    }
-  }
+// The first token of `sql` after any opening parentheses, and the number of tokens that are none.
+std::pair<SqlToken, size_t> InspectOperand(std::string_view sql) {
+  std::vector<SqlToken> tokens = TokenizeSql(sql);
+  std::erase_if(tokens, [](const SqlToken& token) { return token.Matches("(") || token.Matches(")"); });
+  const bool has_sign =
+      tokens.size() == 2 && tokens[0].Matches("-") && tokens[1].kind == SqlToken::Kind::kNumber;
+  return {tokens.empty() ? SqlToken() : tokens[has_sign ? 1 : 0], has_sign ? 1 : tokens.size()};
 }
 
-std::string SubstituteArguments(const Definition& macro, const Arguments& arguments) {
-  const std::vector<TokenRole> roles = ClassifyNames(macro.body);
-  Names checked_parameters;
-  std::string sql;
-  for (size_t index = 0; index < roles.size(); ++index) {
-    const SqlToken& token = macro.body[index];
-    if (index > 0) sql += token.separator;
-    const auto argument = arguments.find(GetIdentifier(token));
-    if (argument == arguments.end() || roles[index].role != NameRole::kValue) {
-      if (argument != arguments.end() && roles[index].role == NameRole::kQualifier)
-        throw UserError(
-            fmt::format("macro {} uses its parameter {} before a dot", macro.name, argument->first));
-      sql += token.text;
-      continue;
-    }
-    if (roles[index].is_in_query && checked_parameters.insert(argument->first).second)
-      CheckQualifiedColumns(macro, argument->second);
-    sql += fmt::format("({})", argument->second);
-    CheckSize(sql.size());
-  }
-  return sql;
+// Whether parentheses may not keep `sql` one value in the place of `tokens[range]`. After IN they form a
+// list, and around a subquery a set. In `term_clause`, a constant or a name stands for an output despite
+// them.
+bool NeedsCall(std::string_view sql, Tokens tokens, TokenRange range, TermClause term_clause) {
+  if (range.begin > 0 && tokens[range.begin - 1].Matches("in")) return true;
+  const auto [first, token_count] = InspectOperand(sql);
+  if (first.Matches("select") || first.Matches("from") || first.Matches("with") || first.Matches("values"))
+    return true;
+  const bool ends_term = range.end == tokens.size() || tokens[range.end].kind != SqlToken::Kind::kSymbol ||
+                         tokens[range.end].Matches(",") || tokens[range.end].Matches(")") ||
+                         tokens[range.end].Matches(";");
+  return token_count == 1 && ends_term &&
+         (term_clause == TermClause::kOrder ||
+          (term_clause == TermClause::kGroup && first.kind == SqlToken::Kind::kNumber));
 }
 
 class Expander {
  public:
-  explicit Expander(const Definitions& definitions) : definitions_(definitions) {}
+  // With `adds_calls`, a replacement that NeedsCall becomes the only argument of `coalesce`.
+  Expander(const Definitions& definitions, bool adds_calls)
+      : definitions_(definitions), adds_calls_(adds_calls) {}
 
   Expansion ExpandQuery(const std::string& sql) {
     std::string expanded = ExpandText(sql, {});
     if (used_names_.empty()) return {sql};
-    if (!views_.empty()) InsertCommonTables(expanded);
-    CheckSize(expanded.size());
-    return {expanded, used_names_};
+    Expansion expansion{InsertCommonTables(std::move(expanded), &ExpandedView::sql), used_names_};
+    CheckSize(expansion.sql.size());
+    for (const ExpandedView& view : views_) expansion.view_names.insert(view.view->name);
+    return expansion;
+  }
+
+  // `expansion` is the result of ExpandQuery(sql).
+  ExpansionVerdict JudgeResult(const std::string& sql, const Expansion& expansion) const {
+    Definitions macros;
+    for (const std::string& name : used_names_) {
+      if (!expansion.view_names.contains(name)) macros[name] = definitions_.at(name);
+    }
+    if (macros.empty()) return ExpansionVerdict::kEqual;
+    return JudgeExpansion(InsertCommonTables(sql, &ExpandedView::source_sql), macros, expansion.sql);
   }
 
  private:
@@ -89,8 +82,37 @@ class Expander {
   };
   struct ExpandedView {
     const Definition* view = nullptr;
+    std::string source_sql;
     std::string sql;
   };
+
+  std::string EncloseValue(const std::string& sql, Tokens tokens, TokenRange range,
+                           TermClause term_clause) const {
+    return fmt::format("{}({})", adds_calls_ && NeedsCall(sql, tokens, range, term_clause) ? " coalesce" : "",
+                       sql);
+  }
+
+  std::string SubstituteArguments(const Definition& macro, const Arguments& arguments) {
+    CheckSize(visited_byte_count_ += macro.header.size() + macro.body.size(), kMaxVisitedBytes);
+    const std::vector<TokenRole> roles = ClassifyNames(macro.body);
+    std::string sql;
+    for (size_t index = 0; index < roles.size(); ++index) {
+      const SqlToken& token = macro.body[index];
+      if (index > 0) sql += token.separator;
+      const auto argument = arguments.find(GetIdentifier(token));
+      if (argument == arguments.end() || roles[index].role != NameRole::kValue) {
+        if (argument != arguments.end() && roles[index].role == NameRole::kQualifier)
+          throw UserError(
+              fmt::format("macro {} uses its parameter {} before a dot", macro.name, argument->first));
+        sql += token.text;
+        continue;
+      }
+      // DuckDB, too, substitutes a parameter before it looks for positions and aliases.
+      sql += EncloseValue(argument->second, macro.body, {index, index + 1}, TermClause::kNone);
+      CheckSize(sql.size());
+    }
+    return sql;
+  }
 
   const Definition* FindDefinition(const SqlToken& token, DefinitionKind kind) {
     const auto statement = definitions_.find(GetIdentifier(token));
@@ -116,7 +138,7 @@ class Expander {
     std::string expanded;
     for (size_t index = 0; index < tokens.size(); ++index) {
       expanded += tokens[index].separator;
-      expanded += ExpandToken(tokens, roles[index].role, scope, index);
+      expanded += ExpandToken(tokens, roles[index], scope, index);
       if (!used_names_.empty()) CheckSize(expanded.size());
     }
     --depth_;
@@ -124,8 +146,10 @@ class Expander {
   }
 
   // Moves `index` to the last token that the result replaces.
-  std::string ExpandToken(Tokens tokens, NameRole role, const Scope& scope, size_t& index) {
+  std::string ExpandToken(Tokens tokens, TokenRole token_role, const Scope& scope, size_t& index) {
     using enum DefinitionKind;
+    const size_t first_index = index;
+    NameRole role = token_role.role;
     if (role == NameRole::kSchema && GetIdentifier(tokens[index]) == "public" && index + 2 < tokens.size() &&
         FindDefinition(tokens[index + 2], kView) != nullptr &&
         !scope.own_tables.contains(GetIdentifier(tokens[index + 2]))) {
@@ -145,7 +169,9 @@ class Expander {
       for (const SqlToken& token : part)
         body_scope.outer_tables.insert(body_scope.own_tables.extract(GetIdentifier(token)));
     }
-    return fmt::format("({})", ExpandBody(*macro, body, std::move(body_scope)));
+    const std::string sql = ExpandBody(*macro, body, std::move(body_scope));
+    if (macro->kind == kTableMacro) return fmt::format("({})", sql);
+    return EncloseValue(sql, tokens, {first_index, index + 1}, token_role.started_term);
   }
 
   void ResolveTable(const SqlToken& token, const Scope& scope) {
@@ -158,7 +184,7 @@ class Expander {
     const Definition* view = FindDefinition(token, DefinitionKind::kView);
     if (view == nullptr || used_names_.contains(name)) return;
     std::string sql = ExpandBody(*view, GetSourceText(view->body), {.outer_tables = query_tables_});
-    views_.push_back({view, std::move(sql)});
+    views_.push_back({view, std::string(GetSourceText(view->body)), std::move(sql)});
   }
 
   std::string ExpandBody(const Definition& definition, std::string_view body, Scope scope) {
@@ -180,13 +206,14 @@ class Expander {
       return UserError(
           fmt::format("the arguments do not match macro {}({})", macro.name, fmt::join(names, ", ")));
     };
+    const Names name_set(names.begin(), names.end());
     Arguments arguments;
     for (const auto& [begin, end] : SplitList(tokens, index)) {
       const Tokens argument = tokens.subspan(begin, end - begin);
-      const bool is_named = argument.size() > 3 && argument[1].Matches(":") && argument[2].Matches("=");
+      const bool is_named = IsArgumentName(argument);
       if (arguments.size() == names.size()) throw make_error();
       const std::string name = is_named ? GetIdentifier(argument[0]) : names[arguments.size()];
-      if (std::ranges::count(names, name) == 0 || arguments.contains(name)) throw make_error();
+      if (!name_set.contains(name) || arguments.contains(name)) throw make_error();
       arguments[name] = ExpandText(GetSourceText(argument.subspan(is_named ? 3 : 0)), scope);
     }
     for (const auto& [name, default_value] : macro.parameters) {
@@ -195,23 +222,27 @@ class Expander {
     return arguments;
   }
 
-  void InsertCommonTables(std::string& sql) const {
+  std::string InsertCommonTables(std::string sql, std::string ExpandedView::* text) const {
+    if (views_.empty()) return sql;
     const std::vector<SqlToken> tokens = TokenizeSql(sql);
     const bool has_with = tokens.size() > 2 && tokens[0].Matches("with");
     const bool is_recursive = has_with && tokens[1].Matches("recursive");
     std::vector<std::string> entries;
     entries.reserve(views_.size());
-    for (const auto& [view, body] : views_) {
+    for (const ExpandedView& view : views_) {
+      const std::string& body = view.*text;
       // Under RECURSIVE, a UNION at the top of a CTE would get the types of its first operand.
-      entries.push_back(fmt::format("{} AS (\n{}\n)", GetSourceText(view->header),
+      entries.push_back(fmt::format("{} AS (\n{}\n)", GetSourceText(view.view->header),
                                     is_recursive ? fmt::format("SELECT * FROM ({})", body) : body));
     }
     const SqlToken& next = tokens.at((has_with ? 1 : 0) + (is_recursive ? 1 : 0));
     sql.insert(next.text.data() - sql.data(), fmt::format("{}{}{}\n", has_with ? "" : "WITH ",
                                                           fmt::join(entries, ", "), has_with ? "," : ""));
+    return sql;
   }
 
   const Definitions& definitions_;
+  const bool adds_calls_;
   std::map<std::string, Definition> parsed_;
   std::vector<ExpandedView> views_;        // each after those that it reads
   std::vector<std::string> active_names_;  // of the definitions that are being expanded, the outermost first
@@ -224,7 +255,31 @@ class Expander {
 }  // namespace
 
 Expansion ExpandDefinitions(const std::string& sql, const Definitions& definitions) {
-  return definitions.empty() ? Expansion{sql} : Expander(definitions).ExpandQuery(sql);
+  if (definitions.empty()) return {sql};
+  // Approvals name the text without calls, so that is preferred.
+  Expander expander(definitions, /*adds_calls=*/false);
+  Expansion expansion = expander.ExpandQuery(sql);
+  if (expander.JudgeResult(sql, expansion) != ExpansionVerdict::kDifferent) return expansion;
+  Expander second_expander(definitions, /*adds_calls=*/true);
+  expansion = second_expander.ExpandQuery(sql);
+  if (second_expander.JudgeResult(sql, expansion) == ExpansionVerdict::kEqual) return expansion;
+  throw UserError(fmt::format(
+      "expanding {} as text would change the meaning of the query; rename a macro or parameter that "
+      "is also the name of something else, or write the body in place of the call",
+      fmt::join(expansion.used_names, ", ")));
+}
+
+std::set<std::string> ListUsedDefinitions(const std::string& sql, const Definitions& definitions) {
+  if (definitions.empty()) return {};
+  return Expander(definitions, /*adds_calls=*/false).ExpandQuery(sql).used_names;
+}
+
+void CheckViewNames(const Federation& federation, const std::set<std::string>& view_names) {
+  for (const auto& [name, table] : federation.tables) {
+    if (view_names.contains(ConvertToLowerCase(name)))
+      throw UserError(fmt::format(
+          "the view {} cannot be used, since a table has that name; drop or rename the view", name));
+  }
 }
 
 }  // namespace tercet

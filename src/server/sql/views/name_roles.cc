@@ -16,7 +16,7 @@ class NameClassifier {
 
   std::vector<TokenRole> ClassifyTokens() {
     for (; index_ < tokens_.size(); ++index_) {
-      roles_[index_] = {SelectRole(), levels_.back().is_in_query};
+      roles_[index_] = {SelectRole(), next_term_};
       MarkCommonTable();
       AdvanceState();
     }
@@ -27,7 +27,7 @@ class NameClassifier {
   // One pair of parentheses, brackets or braces.
   struct Level {
     size_t open_index = 0;
-    bool is_in_query = false;
+    TermClause term_list = TermClause::kNone;
     bool is_in_from_clause = false;
     bool has_from_argument = false;  // as in extract(year FROM day)
   };
@@ -55,7 +55,7 @@ class NameClassifier {
     const bool is_in_literal =
         HasKind(index_ + 1, kString) || HasKind(index_ - 1, kString) || HasKind(index_ - 1, kNumber);
     const bool is_date_part = IsAmong(index_ - 2, {"extract"}) && IsAmong(index_ - 1, {"("});
-    const bool is_argument_name = IsAmong(index_ + 1, {":"}) && IsAmong(index_ + 2, {"="});
+    const bool is_argument_name = IsArgumentName(tokens_.subspan(index_));
     return is_in_literal || is_date_part || is_argument_name ? kOther : kValue;
   }
 
@@ -69,27 +69,38 @@ class NameClassifier {
   void AdvanceState() {
     const bool expected_table = std::exchange(expects_table_, false);
     const int depth_change = GetDepthChange(tokens_[index_]);
+    const TermClause started_term = std::exchange(next_term_, TermClause::kNone);
     Level& level = levels_.back();
+    if (depth_change == 0 && IsAmong(index_ - 1, {".", "as", "$"}))
+      return;  // a name, even if it is a keyword
     if (depth_change > 0) {
+      next_term_ = started_term;
       expects_table_ = expected_table;
-      levels_.push_back({index_, level.is_in_query, expected_table,
+      levels_.push_back({index_, started_term, expected_table,
                          IsAmong(index_ - 1, {"extract", "overlay", "substring", "trim"})});
     } else if (depth_change < 0 && levels_.size() > 1) {
       closed_open_index_ = level.open_index;
       levels_.pop_back();
     } else if (IsAmong(index_, {"from"})) {
       const bool is_comparison = IsAmong(index_ - 1, {"distinct"}) && IsAmong(index_ - 2, {"is", "not"});
-      if (!is_comparison && !level.has_from_argument)
-        expects_table_ = level.is_in_from_clause = level.is_in_query = true;
+      if (!is_comparison && !level.has_from_argument) expects_table_ = level.is_in_from_clause = true;
     } else if (IsAmong(index_, {",", "join", "lateral"})) {
       expects_table_ = level.is_in_from_clause;
+      next_term_ = level.term_list;
+    } else if (IsAmong(index_, {"by"}) && IsAmong(index_ - 1, {"group", "order"})) {
+      next_term_ = level.term_list = IsAmong(index_ - 1, {"group"}) ? TermClause::kGroup : TermClause::kOrder;
+    } else if (IsAmong(index_, {"on"}) && IsAmong(index_ - 1, {"distinct"})) {
+      next_term_ = TermClause::kOrder;
+    } else if (IsAmong(index_, {"rollup", "cube", "grouping", "sets"}) &&
+               started_term == TermClause::kGroup) {
+      next_term_ = started_term;
     } else if (IsAmong(index_, {"pivot", "pivot_wider", "unpivot", "pivot_longer", "table"})) {
       expects_table_ = !IsAmong(index_ + 1, {"("});
       if (expects_table_) level.is_in_from_clause = false;
     } else if (IsAmong(index_, {"select", "values", "with", "where", "group", "having", "window", "qualify",
                                 "order", "limit", "union", "intersect", "except"})) {
       level.is_in_from_clause = false;
-      level.is_in_query |= IsAmong(index_, {"select"});
+      level.term_list = TermClause::kNone;
     }
   }
 
@@ -99,9 +110,15 @@ class NameClassifier {
   size_t index_ = 0;
   size_t closed_open_index_ = 0;  // of the level that ended last
   bool expects_table_ = false;
+  TermClause next_term_ = TermClause::kNone;
 };
 
 }  // namespace
+
+bool IsArgumentName(std::span<const SqlToken> tokens) {
+  return tokens.size() > 3 && ((tokens[1].Matches(":") && tokens[2].Matches("=")) ||
+                               (tokens[1].Matches("=") && tokens[2].Matches(">")));
+}
 
 std::vector<TokenRole> ClassifyNames(std::span<const SqlToken> tokens) {
   return NameClassifier(tokens).ClassifyTokens();

@@ -19,10 +19,16 @@ enum class NameRole {
   kCommonTable,    // where a WITH clause defines it
 };
 
+// The clauses in which a constant or a name can stand for an output.
+enum class TermClause { kNone, kGroup, kOrder };  // kOrder includes DISTINCT ON
+
 struct TokenRole {
   NameRole role = NameRole::kOther;
-  bool is_in_query = false;  // after a SELECT or FROM whose parentheses are still open
+  TermClause started_term = TermClause::kNone;  // apart from parentheses, the token starts a term of it
 };
+
+// Whether `tokens` start with `name :=` or `name =>`, and a value follows.
+bool IsArgumentName(std::span<const SqlToken> tokens);
 
 // Parallel to `tokens`, which need not be valid SQL. Takes linear time.
 std::vector<TokenRole> ClassifyNames(std::span<const SqlToken> tokens);

@@ -1,6 +1,7 @@
 """The command line and the PostgreSQL server must deliver the answer of the requested query, unchanged."""
 
 import contextlib
+import re
 import socket
 import ssl
 import struct
@@ -118,6 +119,13 @@ def describe_statement(connection: psycopg.Connection[Any], name: bytes, sql: st
         result.status == pq.ExecStatus.COMMAND_OK, f"a description of {sql!r}", result.error_message.decode()
     )
     return result
+
+
+def list_inferred_types(connection: psycopg.Connection[Any], sql: str) -> list[int]:
+    """Returns the parameters' types for a client that lists each as unspecified, as pgJDBC does."""
+    connection.pgconn.prepare(b"", sql.encode(), [0] * len(set(re.findall(r"\$\d+", sql))))
+    result = connection.pgconn.describe_prepared(b"")
+    return [result.param_type(index) for index in range(result.nparams)]
 
 
 def get_first_value(result: Any) -> str:

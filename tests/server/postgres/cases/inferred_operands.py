@@ -1,6 +1,6 @@
 """A described parameter must have a type that keeps the meaning of its operator."""
 
-from clients import describe_statement, open_connection, start_trades
+from clients import list_inferred_types, open_connection, start_trades
 from parameter_support import check_described_statement
 from support import Federation, check_condition
 
@@ -37,6 +37,5 @@ def case_types_of_operands(federation: Federation) -> None:
     types = {}
     with open_connection(federation) as connection:
         for condition in expected_types:
-            description = describe_statement(connection, b"", f"SELECT count(*) FROM t WHERE {condition}")
-            types[condition] = [description.param_type(index) for index in range(description.nparams)]
+            types[condition] = list_inferred_types(connection, f"SELECT count(*) FROM t WHERE {condition}")
     check_condition(types == expected_types, expected_types, types)

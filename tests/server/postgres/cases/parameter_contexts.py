@@ -2,7 +2,14 @@
 
 from decimal import Decimal
 
-from clients import NUMERIC_OID, check_sql, describe_statement, get_first_value, open_connection
+from clients import (
+    NUMERIC_OID,
+    check_sql,
+    describe_statement,
+    get_first_value,
+    list_inferred_types,
+    open_connection,
+)
 from long_parameter_lists import TEXT_OID, start_public_trades
 from parameter_support import check_required_cast
 from prepared_statements import INTEGER_OID, TIMESTAMP_OID
@@ -120,8 +127,7 @@ def case_types_in_long_statements(federation: Federation) -> None:
     }
     with open_connection(federation) as connection:
         for condition, expected in expected_types.items():
-            result = describe_statement(connection, b"", f"SELECT count(*) FROM t WHERE {condition}")
-            actual = [result.param_type(index) for index in range(result.nparams)]
+            actual = list_inferred_types(connection, f"SELECT count(*) FROM t WHERE {condition}")
             check_condition(actual == expected, expected, actual)
 
 

@@ -10,6 +10,7 @@ from clients import (
     check_sql,
     describe_statement,
     execute_sql,
+    list_inferred_types,
     open_connection,
     start_trades,
 )
@@ -57,9 +58,7 @@ def case_inferred_parameter_types(federation: Federation) -> None:
     }
     with open_connection(federation) as connection:
         types = {
-            condition: describe_statement(
-                connection, b"", f"SELECT count(*) FROM t WHERE {condition}"
-            ).param_type(0)
+            condition: list_inferred_types(connection, f"SELECT count(*) FROM t WHERE {condition}")[0]
             for condition in expected_types
         }
     check_condition(types == expected_types, expected_types, types)
