@@ -59,6 +59,11 @@ class RuntimeCoordinator::Implementation {
     batches_.FinishQuery(batch_id, query);
   }
 
+  void RepeatDelivery(const std::string& batch_id, size_t query) {
+    const auto lock = LockForChange();
+    batches_.RepeatDelivery(batch_id, query);
+  }
+
   void ReleaseBatch(const std::string& batch_id) {
     const auto lock = LockForChange();
     if (leader_) leader_->RemoveBatch(batch_id);
@@ -210,6 +215,10 @@ void RuntimeCoordinator::StartBatch(BatchSpec spec, std::shared_ptr<const BatchP
 
 void RuntimeCoordinator::FinishQuery(const std::string& batch_id, size_t query) {
   implementation_->FinishQuery(batch_id, query);
+}
+
+void RuntimeCoordinator::RepeatDelivery(const std::string& batch_id, size_t query) {
+  implementation_->RepeatDelivery(batch_id, query);
 }
 
 void RuntimeCoordinator::ReleaseBatch(const std::string& batch_id) {

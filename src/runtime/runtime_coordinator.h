@@ -126,6 +126,8 @@ class RuntimeCoordinator {
   void StartBatch(BatchSpec spec, std::shared_ptr<const BatchPlan> plan, bool is_suspended = false);
   // The query has a committed outcome, cancellation included. Tasks that only it needs stop. Idempotent.
   void FinishQuery(const std::string& batch_id, size_t query);
+  // Calls on_output again for the unfinished query, once this party holds its checkpoints.
+  void RepeatDelivery(const std::string& batch_id, size_t query);
   // Stops the batch's tasks in this organization and deletes its files. Idempotent.
   void ReleaseBatch(const std::string& batch_id);
   // std::nullopt unless the batch is started.

@@ -195,6 +195,10 @@ def test_the_minimum_of_a_template_counts_for_each_run(register):
 
 
 def test_a_revocation_stops_later_runs_only(register):
+    # `revoke FILE` fails while the other tests' texts of feedback.sql stay approved.
+    approvals = json.loads(register.tercet.run("approvals", "--as=west", "--format=json").stdout)
+    for approval_id in {approval["id"] for approval in approvals if approval["state"] == "approved"}:
+        register.tercet.run("revoke", f"--id={approval_id}", "--as=west")
     register.write_report()
     register.approve_report()
     register.run_report("approved")
@@ -211,7 +215,7 @@ def test_an_absent_owner_gets_no_part(register):
     register.run_report("partial", "--without=west")
     register.check_part("partial", "east", owners=BANKS[:3], file_name="feedback.partial.parquet")
     assert (
-        "only users of office"
+        "no part for west, which was omitted"
         in register.tercet.run("fetch", "partial", "--as=west", expected_exit_code=1).stderr
     )
 

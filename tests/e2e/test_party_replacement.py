@@ -97,6 +97,8 @@ def test_answer_that_a_survivor_lacks_waits_for_the_replaced_party(
     tercet.run("dev", "kill", "office", "north/coordinator")
     for name in lost_directories:
         shutil.rmtree(directory / "north/state/coordinator" / name)
+    for replica_directory in directory.glob("north/state/worker*/outputs"):
+        shutil.rmtree(replica_directory)
     tercet.run("dev", "restart", "north/coordinator")
     submit_batch(tercet, "later", query)
     assert fetch_answer(tercet, "later", query) == expected

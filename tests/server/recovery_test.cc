@@ -69,12 +69,14 @@ TEST_F(RecoveryTest, CorruptAnswersAndSharesAreRebuiltOnTheNextFetch) {
 TEST_F(RecoveryTest, SharesLostAtTwoPartiesFailTheFetchButNotTheFederation) {
   SubmitBatch("night");
   auditor_.WaitForBatch("night");
-  for (const char* node : {"north/coordinator", "south/coordinator", "auditor/coordinator"}) {
+  const auto nodes = {"north/coordinator", "south/coordinator", "auditor/coordinator"};
+  for (const char* node : nodes) {
     deployment_.StopNode(node);
     std::filesystem::remove_all(deployment_.GetStateDirectory(node));
   }
-  for (const char* node : {"north/coordinator", "south/coordinator", "auditor/coordinator"})
-    deployment_.StartNode(node);
+  for (const char* worker : {"north/worker1", "north/worker2", "north/worker3", "south/worker1"})
+    std::filesystem::remove_all(deployment_.GetStateDirectory(worker) / "outputs");
+  for (const char* node : nodes) deployment_.StartNode(node);
   EXPECT_THAT([&] { auditor_.Fetch("night", "total"); },
               ThrowsMessage<UserError>(HasSubstr("lost their shares")));
   SubmitBatch("next");

@@ -153,16 +153,19 @@ const QueryStatus* FindFeedback(const BatchStatus& status, const std::string& na
 // them.
 std::vector<std::string> SelectQueries(const std::string& organization, const BatchStatus& status,
                                        std::vector<std::string> query_names) {
-  const auto has_part = [&](const std::string& name) {
+  // An absent owner fetches too, which gives the cause and moves the file of an earlier batch away.
+  const auto is_owner_of_report = [&](const std::string& name) {
     const QueryStatus* feedback = FindFeedback(status, name);
-    return feedback != nullptr && feedback->feedback_recipients.contains(organization);
+    return feedback != nullptr && (feedback->feedback_recipients.contains(organization) ||
+                                   feedback->absent_owners.contains(organization));
   };
   if (query_names.empty()) {
     for (const QueryStatus& query : status.queries) {
-      if (organization == status.recipient || has_part(query.name)) query_names.push_back(query.name);
+      if (organization == status.recipient || is_owner_of_report(query.name))
+        query_names.push_back(query.name);
     }
   }
-  if (query_names.empty() || !std::ranges::all_of(query_names, has_part))
+  if (query_names.empty() || !std::ranges::all_of(query_names, is_owner_of_report))
     ValidateFetchingOrganization(organization, status.recipient, status.batch_id);
   return query_names;
 }
@@ -268,8 +271,9 @@ bool WriteBatchAnswers(Client& client, const BatchStatus& status, std::vector<st
   const bool is_own = status.batch_id.ends_with("@" + client.GetOrganization());
   const std::string batch_name =
       is_own ? status.batch_id.substr(0, status.batch_id.find('@')) : status.batch_id;
-  ValidateBatchId(batch_name);  // another organization may have chosen it
-  AnswerDirectory directory(options.output_directory, batch_name, status);
+  ValidateBatchId(batch_name);      // another organization may have chosen it
+  BatchStatus own_status = status;  // the log's outcome omits why an owner's part has no rows
+  AnswerDirectory directory(options.output_directory, batch_name, own_status);
   std::string file_list;
   size_t answer_count = 0;
   for (const std::string& name : query_names) {
@@ -295,6 +299,10 @@ bool WriteBatchAnswers(Client& client, const BatchStatus& status, std::vector<st
       ++answer_count;
     } catch (const UserError& error) {
       std::cerr << "error: " << EscapeControlCharacters(error.what(), "\n") << '\n';
+      for (QueryStatus& query : own_status.queries) {
+        if (query.name == name && query.state == QueryState::kReleased && !query.feedback_recipients.empty())
+          query.error = error.what();
+      }
     }
   }
   if (!options.output_directory.empty()) {

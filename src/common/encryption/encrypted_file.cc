@@ -31,8 +31,7 @@ std::string GetKeyId(const std::string& header) { return header.substr(kMagic.si
 std::optional<std::string> ReadHeader(const ReadableFile& raw_file) {
   if (raw_file.GetSize() < kHeaderBytes) return std::nullopt;
   std::string header = raw_file.ReadRange(0, kHeaderBytes);
-  if (header != MakeHeader(GetKeyId(header), header.substr(kMagic.size() + kKeyIdBytes, kSaltBytes)))
-    return std::nullopt;
+  if (!HasEncryptionHeader(header)) return std::nullopt;
   return header;
 }
 
@@ -189,6 +188,12 @@ class EncryptedFile : public RandomAccessFile {
 
 std::string ComputeKeyId(std::string_view data_key) {
   return ComputeSha256Hex(fmt::format("tercet key ID\n{}", data_key)).substr(0, kKeyIdBytes);
+}
+
+bool HasEncryptionHeader(std::string_view content) {
+  return content.size() >= kHeaderBytes &&
+         content.starts_with(MakeHeader(content.substr(kMagic.size(), kKeyIdBytes),
+                                        content.substr(kMagic.size() + kKeyIdBytes, kSaltBytes)));
 }
 
 std::optional<std::string> ReadKeyId(const ReadableFile& raw_file) {

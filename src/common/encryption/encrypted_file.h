@@ -18,6 +18,8 @@ class CorruptFileError : public EnvironmentError {
 std::string ComputeKeyId(std::string_view data_key);
 // The ID of the data key of `raw_file`, unless it lacks an intact header.
 std::optional<std::string> ReadKeyId(const ReadableFile& raw_file);
+// Whether the bytes of a raw file start with an intact header.
+bool HasEncryptionHeader(std::string_view content);
 
 // Both return the plaintext's view of `raw_file`, which is thread-safe and buffers no writes. A write
 // replaces whole chunks, so a crash during it may damage synced bytes of the same chunk.

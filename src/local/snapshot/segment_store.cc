@@ -16,12 +16,16 @@
 namespace tercet {
 namespace {
 
-constexpr std::string_view kExtension = ".parquet";
 constexpr size_t kIdLength = 64;
 constexpr size_t kBlockBytes = 256 << 10;  // stored checksums depend on it
 
 bool IsSegmentId(std::string_view id) {
   return id.size() == kIdLength && id.find_first_not_of("0123456789abcdef") == std::string_view::npos;
+}
+
+// Release 0.2.0 would delete an encrypted ID.parquet as corrupt. It ignores other names.
+std::string_view GetExtension(const std::filesystem::path& directory) {
+  return IsEncryptedPath((directory / "").native()) ? ".encrypted.parquet" : ".parquet";
 }
 
 void VisitBlocks(const std::filesystem::path& file,
@@ -132,13 +136,15 @@ bool SegmentStore::VerifySegment(const std::string& id) const {
 
 std::filesystem::path SegmentStore::GetSegmentPath(const std::string& id) const {
   if (!IsSegmentId(id)) throw EnvironmentError("a segment ID must be 64 lower-case hexadecimal digits");
-  return directory_ / (id + std::string(kExtension));
+  return directory_ / (id + std::string(GetExtension(directory_)));
 }
 
 std::vector<std::string> SegmentStore::ListSegments() const {
   std::vector<std::string> ids;
-  for (const std::filesystem::path name : file_system_->ListDirectory(directory_)) {
-    if (name.extension() == kExtension && IsSegmentId(name.stem().string())) ids.push_back(name.stem());
+  const std::string_view extension = GetExtension(directory_);
+  for (const std::string& name : file_system_->ListDirectory(directory_)) {
+    std::string id = name.substr(0, kIdLength);
+    if (IsSegmentId(id) && name.substr(kIdLength) == extension) ids.push_back(std::move(id));
   }
   return ids;
 }

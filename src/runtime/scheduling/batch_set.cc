@@ -52,6 +52,11 @@ void BatchSet::FinishQuery(const std::string& batch_id, size_t query) {
   if (batch != nullptr && batch->delivery) batch->delivery->FinishQuery(query);
 }
 
+void BatchSet::RepeatDelivery(const std::string& batch_id, size_t query) {
+  Batch* batch = FindValue(batches_, batch_id);
+  if (batch != nullptr && batch->delivery) batch->delivery->RepeatDelivery(query);
+}
+
 void BatchSet::RemoveBatch(const std::string& batch_id) {
   batches_.erase(batch_id);
   jobs_.RemoveJob(GetBatchJobId(batch_id));

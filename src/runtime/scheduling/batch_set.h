@@ -24,6 +24,7 @@ class BatchSet {
   bool IsEmpty() const { return batches_.empty(); }
   void AddBatch(BatchSpec spec, std::shared_ptr<const TaskGraph> graph);
   void FinishQuery(const std::string& batch_id, size_t query);
+  void RepeatDelivery(const std::string& batch_id, size_t query);
   void RemoveBatch(const std::string& batch_id);
   std::optional<BatchProgress> GetProgress(const std::string& batch_id, const Schedule& schedule) const;
 

@@ -33,6 +33,11 @@ void ResultDelivery::FinishQuery(size_t query) {
   if (entry && entry.mapped().delivery != nullptr) entry.mapped().delivery->stop_source.request_stop();
 }
 
+void ResultDelivery::RepeatDelivery(size_t query) {
+  const Query* entry = FindValue(queries_, query);
+  if (entry != nullptr && entry->delivery != nullptr) entry->delivery->is_withdrawn = true;
+}
+
 void ResultDelivery::DeliverResults(const BatchSchedule& schedule, const BatchDispatcher* dispatcher) {
   const auto is_broken = [&](TaskIndex task) {
     const TaskDirective* directive = FindValue(schedule.tasks, task);
@@ -99,7 +104,8 @@ void ResultDelivery::StartDelivery(size_t query, AttemptId attempt,
   if (delivery != nullptr) {
     const RunState state = delivery->state;
     if (delivery->attempt != attempt) delivery->stop_source.request_stop();
-    if (IsActive(state) || (state == RunState::kDone && delivery->attempt == attempt)) return;
+    if (IsActive(state)) return;
+    if (state == RunState::kDone && delivery->attempt == attempt && !delivery->is_withdrawn) return;
     if (state == RunState::kFailed) retry_delay.RecordFailure(now);
     delivery = nullptr;
   }

@@ -22,6 +22,8 @@ class ResultDelivery {
   ~ResultDelivery();
 
   void FinishQuery(size_t query);
+  // The current attempt is delivered again, after any active call.
+  void RepeatDelivery(size_t query);
   // Does not block. `dispatcher` is null if the batch has none.
   void DeliverResults(const BatchSchedule& schedule, const BatchDispatcher* dispatcher);
 
@@ -31,6 +33,7 @@ class ResultDelivery {
     AttemptId attempt = 0;  // zero for a failure
     std::stop_source stop_source;
     std::atomic<RunState> state = RunState::kStarted;
+    bool is_withdrawn = false;  // by RepeatDelivery
   };
 
   struct Query {

@@ -48,6 +48,13 @@ void ValidateFetchingOrganization(const std::string& organization, const std::st
     throw UserError(fmt::format("only users of {} may fetch the answers of batch {}", recipient, batch_id));
 }
 
+std::string DescribeKeptFeedback(const std::string& batch_id) {
+  return fmt::format(
+      "batch {} is not purged: owners may not have fetched their parts of its feedback report; pass "
+      "--include-feedback to delete those too",
+      batch_id);
+}
+
 std::string ResolveRecipient(const Federation& federation, const std::string& recipient) {
   if (recipient.empty()) return federation.recipients.front();
   if (std::ranges::count(federation.recipients, recipient) == 0) {

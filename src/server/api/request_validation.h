@@ -35,5 +35,7 @@ const TableDefinition& GetTable(const Federation& federation, const std::string&
 // Throws UserError unless `organization` is the batch's `recipient`.
 void ValidateFetchingOrganization(const std::string& organization, const std::string& recipient,
                                   const std::string& batch_id);
+// Why a purge without PurgeRequest::includes_feedback keeps the batch.
+std::string DescribeKeptFeedback(const std::string& batch_id);
 
 }  // namespace tercet

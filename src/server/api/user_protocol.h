@@ -183,7 +183,12 @@ inline constexpr Method<DefinitionListRequest, std::map<std::string, std::string
 inline constexpr Method<DefinitionChangeRequest, NoBody> kChangeDefinitions{
     MakeUserMessageType("user.change_definitions")};
 inline constexpr Method<NoBody, AuditReport> kAudit{MakeOwnerMessageType("user.audit")};
-inline constexpr Method<std::vector<std::string>, NoBody> kPurge{MakeOwnerMessageType("user.purge")};
+struct PurgeRequest {
+  std::vector<std::string> batch_ids;
+  bool includes_feedback = false;  // otherwise a batch with feedback parts fails the request
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PurgeRequest, batch_ids, includes_feedback)
+inline constexpr Method<PurgeRequest, NoBody> kPurge{MakeOwnerMessageType("user.purge")};
 inline constexpr Method<NoBody, PolicyStatus> kGetPolicyStatus{
     MakeMetadataMessageType("user.get_policy_status")};
 inline constexpr Method<PolicyVote, PolicyChangeInfo> kVoteForPolicy{

@@ -390,8 +390,8 @@ ChunkedRows Client::FetchFeedback(const std::string& batch_id, const std::string
           }};
 }
 
-void Client::PurgeBatches(const std::vector<std::string>& batch_ids) {
-  state_->CallCoordinator(kPurge, batch_ids);
+void Client::PurgeBatches(const std::vector<std::string>& batch_ids, bool includes_feedback) {
+  state_->CallCoordinator(kPurge, {batch_ids, includes_feedback});
 }
 
 PolicyStatus Client::GetPolicyStatus() { return state_->CallCoordinator(kGetPolicyStatus, nullptr); }

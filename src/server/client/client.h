@@ -98,7 +98,7 @@ class Client {
   std::vector<Diagnosis> Diagnose();
 
   // Deletes the answers and the output shares of finished batches, for good.
-  void PurgeBatches(const std::vector<std::string>& batch_ids);
+  void PurgeBatches(const std::vector<std::string>& batch_ids, bool includes_feedback);
 
   PolicyStatus GetPolicyStatus();
   PolicyChangeInfo VoteForPolicy(const PolicyVote& vote);

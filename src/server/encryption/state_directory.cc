@@ -3,12 +3,15 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <array>
 #include <list>
 
 #include "common/directory_lock.h"
 #include "common/encryption/encrypted_file.h"
 #include "common/encryption/state_encryption.h"
 #include "common/threads.h"
+#include "local/snapshot/segment_store.h"
 #include "server/encryption/data_key_file.h"
 #include "server/failover/mirrored_files.h"
 
@@ -22,6 +25,9 @@ constexpr std::string_view kMarkerPrefix = "encrypted_with_";
 constexpr std::string_view kTemporarySuffix = ".encrypting.tmp";
 constexpr uint64_t kCopyBufferBytes = 1 << 20;
 constexpr size_t kMaxConcurrentFiles = 8;
+constexpr auto kTemporaryDirectoryNames = std::to_array<std::string_view>({"incoming", "runtime", "uploads"});
+constexpr auto kTraversalOptions =
+    fs::directory_options::follow_directory_symlink | fs::directory_options::skip_permission_denied;
 
 [[noreturn]] void FailDataKey(const fs::path& path, std::string_view key_id,
                               const fs::path& config_directory) {
@@ -34,10 +40,8 @@ constexpr size_t kMaxConcurrentFiles = 8;
 // Throws UserError if a file has another data key.
 std::vector<fs::path> ListPlaintextFiles(const StateEncryption& encryption, const fs::path& config_directory,
                                          const fs::path& state_directory, bool skips_unreadable_files) {
-  using enum fs::directory_options;
   std::vector<fs::path> paths;
-  for (const auto& entry :
-       fs::recursive_directory_iterator(state_directory, follow_directory_symlink | skip_permission_denied)) {
+  for (const auto& entry : fs::recursive_directory_iterator(state_directory, kTraversalOptions)) {
     const fs::path& path = entry.path();
     if (!encryption.CoversPath(path.native()) || path.native().ends_with(kTemporarySuffix) ||
         !entry.is_regular_file())
@@ -53,6 +57,49 @@ std::vector<fs::path> ListPlaintextFiles(const StateEncryption& encryption, cons
     }
   }
   return paths;
+}
+
+// A partial restoration from a backup lacks the marker. Throws UserError if any stored file is encrypted.
+void CheckFilesArePlaintext(const fs::path& config_directory, const fs::path& state_directory) {
+  const StateEncryption encryption{{state_directory / ""}};
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(state_directory, kTraversalOptions, error), end;
+       !error && entry != end; entry.increment(error)) {
+    const fs::path& path = entry->path();
+    // Their files are temporary, and an upload may have any content.
+    if (entry.depth() == 0 && std::ranges::count(kTemporaryDirectoryNames, path.filename().native()) > 0)
+      entry.disable_recursion_pending();
+    if (std::error_code ignored; !encryption.CoversPath(path.native()) || !entry->is_regular_file(ignored))
+      continue;
+    try {
+      if (const auto key_id = ReadKeyId(*OpenRawFile(path, O_RDONLY)))
+        FailDataKey(path, *key_id, config_directory);
+    } catch (const EnvironmentError& cause) {
+      spdlog::warn("event=file_unreadable cause={:?}", cause.what());
+    }
+  }
+}
+
+// Gives each ID.parquet the name that a SegmentStore uses under encryption. Returns whether there was any.
+bool RenameSegments(const fs::path& directory) {
+  FileSystem& file_system = GetSystemFileSystem();
+  std::vector<std::string> names = file_system.ListDirectory(directory);
+  std::erase_if(names, [](const std::string& name) { return name.substr(name.find('.') + 1) != "parquet"; });
+  if (names.empty()) return false;
+  const SegmentStore segments(directory);
+  for (const fs::path name : names) {
+    try {
+      if (segments.VerifySegment(name.stem())) {
+        file_system.Remove(directory / name);
+      } else {
+        file_system.Rename(directory / name, segments.GetSegmentPath(name.stem()));
+      }
+    } catch (const EnvironmentError& error) {
+      spdlog::warn("event=segment_not_renamed name={} cause={:?}", name.string(), error.what());
+    }
+  }
+  file_system.Sync(directory);
+  return true;
 }
 
 // A repetition reuses the temporary file that a crash has left.
@@ -83,7 +130,7 @@ std::optional<std::string> LoadStateKey(const fs::path& config_directory, const 
 
 void EnableStateEncryption(const fs::path& config_directory, const fs::path& state_directory) {
   const std::optional<std::string> data_key = LoadStateKey(config_directory, state_directory);
-  if (!data_key) return;
+  if (!data_key) return CheckFilesArePlaintext(config_directory, state_directory);
   std::list<DirectoryLock> locks;  // each that a running node may hold
   locks.emplace_back(state_directory);
   for (const fs::path& directory : {state_directory / kVoterDirectoryName, state_directory / "segments"}) {
@@ -93,11 +140,13 @@ void EnableStateEncryption(const fs::path& config_directory, const fs::path& sta
       StateEncryption{{state_directory / "", fs::canonical(state_directory) / ""}, *data_key});
   const fs::path marker_path = state_directory / fmt::format("{}{}", kMarkerPrefix, ComputeKeyId(*data_key));
   const bool has_marker = fs::exists(marker_path);
-  const std::vector<fs::path> paths =
+  std::vector<fs::path> paths =
       ListPlaintextFiles(*encryption, config_directory, state_directory, has_marker);
   if (!has_marker) GetSystemFileSystem().OpenForWriting(marker_path, WriteMode::kTruncate)->Sync();
   GetSystemFileSystem().Sync(state_directory);
   SetStateEncryption(encryption);
+  if (RenameSegments(state_directory / "segments"))
+    paths = ListPlaintextFiles(*encryption, config_directory, state_directory, has_marker);
   spdlog::info("event=encryption_enabled data_key_id={} plaintext_files={}", ComputeKeyId(*data_key),
                paths.size());
   RunInParallel(paths.size(), [&](size_t index) { EncryptFile(paths[index]); }, kMaxConcurrentFiles);

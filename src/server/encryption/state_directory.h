@@ -13,8 +13,8 @@ std::optional<std::string> LoadStateKey(const std::filesystem::path& config_dire
                                         const std::filesystem::path& state_directory);
 
 // If there is a data key, encrypts the plaintext files in `state_directory` and calls SetStateEncryption.
-// Call it before the node starts. An interruption leaves each file whole. Throws like LoadStateKey, before
-// any write.
+// Call it before the node starts. An interruption leaves each file whole. Throws like LoadStateKey, also
+// for a single encrypted file, before any write.
 void EnableStateEncryption(const std::filesystem::path& config_directory,
                            const std::filesystem::path& state_directory);
 

@@ -19,34 +19,43 @@ constexpr size_t kMaxConcurrentPartRepairs = 8;
 
 }  // namespace
 
-PartStorage::PartStorage(Transport& transport, const Federation& federation,
+PartStorage::PartStorage(Transport& transport, WatchedCalls& watched_calls, const Federation& federation,
                          const std::filesystem::path& state_directory,
                          std::chrono::milliseconds scrub_interval)
     : transport_(transport),
       federation_(federation),
       organization_(transport.GetIdentity().GetPeer().organization),
-      directory_(state_directory / "feedback"),
-      scrub_interval_(scrub_interval) {
+      files_(state_directory, FindShareRole(federation, organization_).value_or(0), scrub_interval) {
   if (!FindShareRole(federation, organization_)) return;
-  ServeMethod(transport, kListPartitions, [this](NoBody) { return ListPartitions(); });
+  ServeMethod(transport, kListPartitions, [this](NoBody) { return files_.CountAllFiles(); });
+  ServeMethod(transport, kVerifyShares,
+              [this](const std::string& previous_key) { return files_.VerifyNextKeys(previous_key); });
   ServeMethod(transport, kGrantPartition,
               [this](const PartitionGrant& grant) { return GrantPartition(grant); });
   ServeMethod(transport, kRemovePartitions, [this](const std::vector<std::string>& keys) {
     for (const std::string& key : keys) {
-      GetSystemFileSystem().Remove(GetDirectory(key));
+      files_.RemoveKey(key);
       const std::scoped_lock lock(mutex_);
       grants_.erase(key);
     }
+  });
+  transport.RegisterHandler(kReadShareReplica, [this](const Request& request) {
+    const auto file = ConvertBody<PartRequest>(DecodeBody(request.payload));
+    return Message{.payload = Payload(files_.ReadValue(file).value_or(""))};
   });
   transport.RegisterHandler(kReadRepairPart, [this](const Request& request) {
     return ExtractComponent(ConvertBody<PartRequest>(DecodeBody(request.payload)),
                             GetParty(request.peer.organization), /*is_repair=*/true);
   });
   if (std::ranges::count(federation.computing_parties, organization_) == 0) return;
-  ServeMethod(transport, kStorePartition,
-              [this](const PartitionCheckpoints& request) { StorePartition(request); });
-  ServeMethod(transport, kRepairPartition,
-              [this](const PartitionRepair& request) { RepairPartition(request); });
+  transport.RegisterHandler(kStoreOutputReplica, [this](const Request& request) {
+    files_.WriteValue({ConvertBody<std::string>(request.header)}, request.payload.GetBytes());
+    return Message{};
+  });
+  watched_calls.ServeWatchedMethod(kStorePartition,
+                                   [this](const PartitionCheckpoints& request) { StorePartition(request); });
+  watched_calls.ServeWatchedMethod(kRepairPartition,
+                                   [this](const PartitionRepair& request) { RepairPartition(request); });
   transport.RegisterHandler(kReleasePart, [this](const Request& request) {
     const auto part = ConvertBody<PartRequest>(DecodeBody(request.payload));
     if (part.owner != request.peer.organization)
@@ -55,23 +64,10 @@ PartStorage::PartStorage(Transport& transport, const Federation& federation,
   });
 }
 
-std::filesystem::path PartStorage::GetDirectory(const std::string& key) const {
-  if (!IsIdentifier(key)) throw UserError("the key of a feedback partition is no identifier");
-  return directory_ / key;
-}
-
 int PartStorage::GetParty(const std::string& organization) const {
   const auto party = std::ranges::find(federation_.computing_parties, organization);
   if (party == federation_.computing_parties.end()) throw UserError(organization + " is no computing party");
   return static_cast<int>(party - federation_.computing_parties.begin());
-}
-
-std::optional<PartShares> PartStorage::ReadPart(const PartRequest& part) const {
-  ChecksummedStore store(GetDirectory(part.key));
-  if (const std::optional<std::string> bytes = store.ReadValue(part.owner)) return ParsePartShares(*bytes);
-  if (std::ranges::count(store.ListKeys(), part.owner) > 0 && !store.ReadValue(part.owner))
-    store.RemoveValue(part.owner);
-  return std::nullopt;
 }
 
 void PartStorage::StorePartition(const PartitionCheckpoints& request) {
@@ -82,59 +78,50 @@ void PartStorage::StorePartition(const PartitionCheckpoints& request) {
             .at(0);
     fields.push_back(DeserializeShares(CopyToShareMessage(SplitByteList(list).at(0)).bytes));
   }
-  ChecksummedStore store(GetDirectory(request.key));
   for (const FeedbackPart& part : request.parts) {
-    PartShares shares{request.layout.columns};
+    PartShares shares{.columns = request.layout.columns, .tag = files_.MakeTag(request.key)};
     for (const Shares& field : fields)
       shares.fields.push_back(SerializeShares(SliceShares(field, part.first_row, part.row_count)));
-    store.WriteValue(part.owner, SerializePartShares(shares));
+    files_.WriteValue({request.key, part.owner}, SerializePartShares(shares));
   }
+}
+
+std::string PartStorage::FetchFile(const PartitionRepair& request, const PartRequest& part) {
+  try {
+    return SerializePartShares(
+        FetchPart(transport_, {organization_, request.replica_addresses}, kReadShareReplica, part));
+  } catch (const EnvironmentError&) {
+    if (request.other_parties.empty()) throw;
+  }
+  PartShares shares = FetchPart(transport_, request.other_parties.at(0), kReadRepairPart, part);
+  const PartShares from_next = FetchPart(transport_, request.other_parties.at(1), kReadRepairPart, part);
+  for (size_t field = 0; field < shares.fields.size(); ++field)
+    shares.fields[field] = SerializeShares(RepairShares(shares.fields[field], from_next.fields.at(field)));
+  shares.tag = files_.MakeTag(request.key);
+  return SerializePartShares(shares);
 }
 
 void PartStorage::RepairPartition(const PartitionRepair& request) {
   const std::vector<std::string> owners(request.recipients.begin(), request.recipients.end());
-  ChecksummedStore store(GetDirectory(request.key));
+  std::vector<std::exception_ptr> errors(owners.size());
   const auto repair_part = [&](size_t index) {
     const PartRequest part{request.key, owners[index]};
-    if (store.ReadRestorableValue(part.owner)) return;
-    PartShares shares = FetchPart(transport_, request.previous, kReadRepairPart, part);
-    const PartShares from_next = FetchPart(transport_, request.next, kReadRepairPart, part);
-    for (size_t field = 0; field < shares.fields.size(); ++field)
-      shares.fields[field] = SerializeShares(RepairShares(shares.fields[field], from_next.fields.at(field)));
-    store.WriteValue(part.owner, SerializePartShares(shares));
+    try {
+      if (!files_.VerifyFile(part)) files_.WriteValue(part, FetchFile(request, part));
+    } catch (const EnvironmentError&) {
+      errors[index] = std::current_exception();  // one lost part must not keep the others from being repaired
+    }
   };
   RunInParallel(owners.size(), repair_part, kMaxConcurrentPartRepairs);
+  for (const std::exception_ptr& error : errors) {
+    if (error) std::rethrow_exception(error);
+  }
   spdlog::info("event=feedback_repaired key={}", request.key);
 }
 
-std::map<std::string, size_t> PartStorage::ListPartitions() {
-  std::vector<std::string> keys = GetSystemFileSystem().ListDirectory(directory_);
-  std::erase_if(keys, std::not_fn(IsIdentifier));
-  std::map<std::string, size_t> part_counts;
-  for (const std::string& key : keys)
-    part_counts[key] = ChecksummedStore(GetDirectory(key)).ListKeys().size();
-  if (!keys.empty()) ScrubNextPartition(keys);
-  return part_counts;
-}
-
-void PartStorage::ScrubNextPartition(const std::vector<std::string>& keys) {
-  std::unique_lock lock(mutex_);
-  const auto now = std::chrono::steady_clock::now();
-  if (now < next_scrub_time_) return;
-  next_scrub_time_ = now + scrub_interval_;
-  const auto next_key = std::ranges::upper_bound(keys, last_scrubbed_key_);
-  const std::string key = last_scrubbed_key_ = next_key == keys.end() ? keys.front() : *next_key;
-  lock.unlock();
-  try {
-    for (const std::string& owner : ChecksummedStore(GetDirectory(key)).ListKeys()) ReadPart({key, owner});
-  } catch (const EnvironmentError& error) {
-    spdlog::warn("event=feedback_unreadable key={} cause={:?}", key, error.what());
-  }
-}
-
-size_t PartStorage::GrantPartition(const PartitionGrant& grant) {
-  const size_t part_count = ChecksummedStore(GetDirectory(grant.key)).ListKeys().size();
-  if (part_count == 0) return 0;
+std::map<std::string, size_t> PartStorage::GrantPartition(const PartitionGrant& grant) {
+  const std::optional<size_t> part_count = files_.CountFiles(grant.key);
+  if (!part_count) return {};
   std::vector<EgressRule> rules;
   rules.reserve(grant.recipients.size() + kPartyCount);
   for (const std::string& recipient : grant.recipients)
@@ -146,7 +133,7 @@ size_t PartStorage::GrantPartition(const PartitionGrant& grant) {
   transport_.GetEgressGate().AllowBatch(grant.batch_id, rules);
   const std::scoped_lock lock(mutex_);
   grants_[grant.key] = grant;
-  return part_count;
+  return {{grant.key, *part_count}};
 }
 
 Message PartStorage::ExtractComponent(const PartRequest& part, int other_party, bool is_repair) {
@@ -160,11 +147,11 @@ Message PartStorage::ExtractComponent(const PartRequest& part, int other_party, 
     message.batch_id = grant->second.batch_id;
     message.label = is_repair ? GetRepairLabel(grant->second.query_name) : grant->second.query_name;
   }
-  std::optional<PartShares> shares = ReadPart(part);
-  if (!shares) throw EnvironmentError(fmt::format("the part of {} is missing or damaged", part.owner));
-  for (ShareMessage& field : shares->fields)
-    field = ExtractRepairMessage(DeserializeShares(field.bytes), role, other_party);
-  message.payload = Payload(SerializePartShares(*shares));
+  const std::optional<std::string> bytes = files_.ReadValue(part);
+  if (!bytes) throw EnvironmentError(fmt::format("the part of {} is missing or damaged", part.owner));
+  const PartShares shares = ParsePartShares(*bytes);
+  message.payload = Payload(SerializePartShares(is_repair ? ExtractRepairComponent(shares, role, other_party)
+                                                          : ExtractReleasedComponent(shares, role)));
   return message;
 }
 

@@ -4,16 +4,45 @@
 
 #include <algorithm>
 
+#include "common/crypto.h"
 #include "common/encoding.h"
+#include "mpc/shares.h"
 
 namespace tercet {
+
+namespace {
+
+std::string_view ViewField(const ShareMessage& field) {
+  return {reinterpret_cast<const char*>(field.bytes.data()), field.bytes.size()};
+}
+
+}  // namespace
+
+std::string HashFields(const std::vector<ShareMessage>& fields) {
+  Sha256 digest;
+  for (const ShareMessage& field : fields) digest.Update(ViewField(field));
+  return digest.Finish();
+}
+
+PartShares ExtractRepairComponent(const PartShares& shares, int party, int other_party) {
+  PartShares component{shares.columns};
+  for (const ShareMessage& field : shares.fields)
+    component.fields.push_back(ExtractRepairMessage(DeserializeShares(field.bytes), party, other_party));
+  return component;
+}
+
+PartShares ExtractReleasedComponent(const PartShares& shares, int party) {
+  PartShares component = ExtractRepairComponent(shares, party, GetNextParty(party));
+  component.tag = HashFields(ExtractRepairComponent(shares, party, GetPreviousParty(party)).fields);
+  return component;
+}
 
 std::string SerializePartShares(const PartShares& shares) {
   std::string bytes;
   AppendString(bytes, EncodeBody(SharedOutput{shares.columns}).payload.GetBytes());
   AppendInteger(bytes, shares.fields.size());
-  for (const ShareMessage& field : shares.fields)
-    AppendString(bytes, {reinterpret_cast<const char*>(field.bytes.data()), field.bytes.size()});
+  for (const ShareMessage& field : shares.fields) AppendString(bytes, ViewField(field));
+  AppendString(bytes, shares.tag);
   return bytes;
 }
 
@@ -24,6 +53,7 @@ PartShares ParsePartShares(std::string_view bytes) {
     const std::string_view field = reader.ReadString();
     shares.fields.push_back({{field.begin(), field.end()}});
   }
+  if (!reader.IsAtEnd()) shares.tag = reader.ReadString();
   return shares;
 }
 
@@ -32,9 +62,9 @@ PartShares FetchPart(Transport& transport, const PartitionLocation& location, co
   std::string cause = "no live worker has them";
   for (const std::string& address : location.addresses) {
     try {
-      return ParsePartShares(
-          transport.Call({location.party, address}, type, EncodeBody(request), {.stop_token = stop_token})
-              .payload.GetBytes());
+      const Message response =
+          transport.Call({location.party, address}, type, EncodeBody(request), {.stop_token = stop_token});
+      if (response.payload.size() > 0) return ParsePartShares(response.payload.GetBytes());
     } catch (const EnvironmentError& error) {
       cause = error.what();
     }

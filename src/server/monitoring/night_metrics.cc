@@ -46,8 +46,7 @@ std::vector<Metric> NightMetrics::CollectMetrics() {
   const std::string log_stall_reason = context_.log.GetStallReason();
   if (!log_stall_reason.empty()) add_stall("", {context_.log.GetIndex(), 0}, {log_stall_reason});
   Metric slack{kSlackMetric, "The predicted time from the end of an unfinished batch to its deadline"};
-  for (const LoggedBatch& batch : context_.ListUnfinishedBatches()) {
-    if (context_.log.HasLeft()) break;  // its prefix of the log may end inside the batches of others
+  for (const LoggedBatch& batch : status_service_.ListRunningBatches()) {
     const BatchStatus status = status_service_.DescribeBatch(
         batch.original_id.empty() ? batch : context_.GetBatch(batch.original_id));
     const std::map<std::string, std::string> labels = {{"batch", status.batch_id}};

@@ -25,6 +25,7 @@
 #include "server/coordinator/late_owners/late_owner_service.h"
 #include "server/coordinator/outputs/release_history.h"
 #include "server/coordinator/outputs/report_index.h"
+#include "server/coordinator/outputs/share_maintenance.h"
 #include "server/coordinator/policy/pending_policy.h"
 #include "server/coordinator/policy/policy_adoption.h"
 #include "server/coordinator/policy/policy_service.h"
@@ -123,7 +124,7 @@ class Coordinator : public Node {
         size_publisher_(context_, replicas_),
         compactor_(context_, replicas_, options.compaction_delay),
         ledger_marks_(context_),
-        output_shares_(context_, ledger_marks_, options.scrub_interval),
+        output_shares_(context_, ledger_marks_, share_replicas_, options.scrub_interval),
         answers_(context_),
         egress_attribution_(context_, ledger_marks_),
         ledger_registry_(context_, ledger_marks_, replicas_.GetWorkers()),
@@ -267,13 +268,14 @@ class Coordinator : public Node {
     });
     ServeWhenReady(kCancel,
                    [this](const CancelRequest& request) { return status_service_.CancelQueries(request); });
-    ServeWhenReady(kPurge, [this](std::vector<std::string> batch_ids) {
-      for (std::string& batch_id : batch_ids) batch_id = context_.ResolveBatchId(batch_id);
+    ServeWhenReady(kPurge, [this](PurgeRequest request) {
+      for (std::string& batch_id : request.batch_ids) batch_id = context_.ResolveBatchId(batch_id);
       std::this_thread::sleep_until(worker_discovery_end_);
       log_.CatchUp(kLogTimeout);
-      for (const std::string& batch_id : batch_ids) answers_.PreparePurge(context_.GetBatch(batch_id));
+      for (const std::string& batch_id : request.batch_ids)
+        answers_.PreparePurge(context_.GetBatch(batch_id), request.includes_feedback);
       answers_.ExchangeFailures();
-      log_.CommitRecord(PurgeRecord{std::move(batch_ids)}, kLogTimeout);
+      log_.CommitRecord(PurgeRecord{std::move(request.batch_ids)}, kLogTimeout);
     });
     ServeMethod(transport_, kFetch, [this](const FetchRequest& request) { return FetchAnswer(request); });
     ServeWhenReady(kFetchFeedback, [this](const FeedbackRequest& request) {
@@ -293,8 +295,7 @@ class Coordinator : public Node {
       std::ranges::copy(policy_service_.DiagnosePolicies(), std::back_inserter(diagnoses));
       if (std::optional<Diagnosis> diagnosis = answers_.DiagnoseAnswers())
         diagnoses.push_back(std::move(*diagnosis));
-      if (std::optional<Diagnosis> diagnosis = feedback_shares_.DiagnosePartitions())
-        diagnoses.push_back(std::move(*diagnosis));
+      std::ranges::copy(share_maintenance_.DiagnoseReplicas(), std::back_inserter(diagnoses));
       std::ranges::copy(monitor_->GetDiagnoses(), std::back_inserter(diagnoses));
       if (const auto failure = postgres_failure_.load()) diagnoses.push_back({"PostgreSQL", false, *failure});
       if (mirror_ != nullptr) diagnoses.push_back(DiagnoseStandby(*mirror_));
@@ -326,8 +327,10 @@ class Coordinator : public Node {
       return ResolveRecipient(federation_, name);
     });
     ServeWhenReady(kGetPolicyStatus, [this](NoBody) { return policy_service_.GetStatus(); });
-    ServeWhenReady(kVoteForPolicy,
-                   [this](const PolicyVote& vote) { return policy_service_.VoteForChange(vote); });
+    ServeWhenReady(kVoteForPolicy, [this](const PolicyVote& vote) {
+      return policy_service_.VoteForChange(
+          vote, [this](const std::string& organization) { share_maintenance_.CheckDeparture(organization); });
+    });
     ServeWhenReady(kWithdrawPolicyVote, [this](NoBody) { policy_service_.WithdrawVote(); });
     ServeWhenReady(kFindPolicySuccessor,
                    [this](const std::string& hash) { return policy_service_.FindSuccessor(hash); });
@@ -456,7 +459,8 @@ class Coordinator : public Node {
     if (!CanServeStoredState() || log_.GetStallReason().empty()) CheckReadiness();
   }
 
-  // An outcome is immutable (I12), so a stored one is served while a computing party blocks the recovery.
+  // Only a purge changes an outcome (I12), so a stored one is served while a computing party blocks the
+  // recovery.
   void CheckOutcomeAvailability(const std::string& batch_id, const std::vector<std::string>& query_names) {
     try {
       CheckReadiness();
@@ -517,13 +521,17 @@ class Coordinator : public Node {
                        if (SleepFor(interval, context_.stop_token)) compactor_.CompactSnapshots();
                      });
     if (!FindShareRole(federation_, context_.organization)) return;
-    loops_.StartLoop("the repair of feedback shares", false, milliseconds(0),
-                     [this, interval = options.repair_interval] {
-                       if (SleepFor(interval, context_.stop_token) &&
-                           std::chrono::steady_clock::now() >= worker_discovery_end_)
-                         feedback_shares_.MaintainPartitions();
-                     });
+    const auto start_share_loop = [&](std::string name, void (ShareMaintenance::*iteration)()) {
+      loops_.StartLoop(std::move(name), false, milliseconds(0),
+                       [this, iteration, interval = options.repair_interval] {
+                         if (SleepFor(interval, context_.stop_token) &&
+                             std::chrono::steady_clock::now() >= worker_discovery_end_)
+                           (share_maintenance_.*iteration)();
+                       });
+    };
+    start_share_loop("the repair of share replicas", &ShareMaintenance::MaintainReplicas);
     if (!context_.FindParty(context_.organization)) return;
+    start_share_loop("the withdrawal of lost outputs", &ShareMaintenance::WithdrawLostOutputs);
     if (context_.FindParty(context_.organization) == 0)
       loops_.StartLoop("the suspension of batches", false, kLoopInterval,
                        [this] { suspender_.UpdateSuspensions(); });
@@ -550,8 +558,10 @@ class Coordinator : public Node {
   SizePublisher size_publisher_;
   SnapshotCompactor compactor_;
   LedgerMarks ledger_marks_;
+  ShareReplicas share_replicas_{context_, replicas_, worker_discovery_end_};
   OutputShares output_shares_;
-  FeedbackShares feedback_shares_{context_, ledger_marks_};
+  FeedbackShares feedback_shares_{context_, ledger_marks_, share_replicas_};
+  ShareMaintenance share_maintenance_{context_, share_replicas_, output_shares_, feedback_shares_};
   Answers answers_;
   ReportIndex report_index_{context_, answers_};
   EgressAttribution egress_attribution_;

@@ -36,7 +36,8 @@ class Worker : public Node {
         storage_(transport_, watched_calls_, config.state_directory, config.failure_domain,
                  options.scrub_interval),
         source_files_(transport_, watched_calls_, config, federation_),
-        part_storage_(transport_, federation_, config.state_directory, options.scrub_interval),
+        part_storage_(transport_, watched_calls_, federation_, config.state_directory,
+                      options.scrub_interval),
         runtime_(transport_, config, federation_, storage_.GetSegmentStore(), MakeRuntimeOptions(options)) {
     ServeNodeDescription(transport_, federation_, config.state_directory);
     ServeMethod(transport_, kReadLedger, [this](const LedgerRequest& request) {

@@ -61,6 +61,8 @@ std::optional<std::string> ChecksummedStore::ReadValue(const std::string& key) c
   lock.unlock();
   std::string value = content.substr(content.find('\n') + 1);
   if (content.starts_with(MakeHeader(key, value))) return value;
+  if (HasEncryptionHeader(content))
+    throw EnvironmentError(fmt::format("{} is encrypted, but this node has no data key", path.string()));
   spdlog::warn("event=checksum_mismatch path={}", path.string());
   return std::nullopt;
 }

@@ -22,7 +22,7 @@ class ChecksummedStore {
 
   // Atomic, and durable on return.
   void WriteValue(const std::string& key, std::string_view value);
-  // std::nullopt if the value is missing or corrupt.
+  // std::nullopt if the value is missing or corrupt. A file that this node has no key for is unreadable.
   std::optional<std::string> ReadValue(const std::string& key) const;
   // For a value that can be restored from elsewhere: also std::nullopt if it is unreadable, which
   // `is_unreadable` then reports.

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "common/encryption/state_encryption.h"
 #include "common/error.h"
 #include "tests/common/support/crashing_file_system.h"
 
@@ -43,6 +44,17 @@ TEST(ChecksummedStoreTest, TreatsAnyDamageAsAMissingValue) {
       EXPECT_EQ(store.ReadValue("key"), std::nullopt);
     }
   }
+}
+
+TEST(ChecksummedStoreTest, EncryptedFileWithoutKeyIsUnreadable) {
+  const TemporaryDirectory directory;
+  ChecksummedStore store(directory.GetPath());
+  SetStateEncryption(
+      std::make_shared<StateEncryption>(StateEncryption{{directory.GetPath() / ""}, std::string(32, 'k')}));
+  store.WriteValue("key", "value");
+  SetStateEncryption(nullptr);
+  EXPECT_THAT([&] { store.ReadValue("key"); },
+              testing::ThrowsMessage<EnvironmentError>(testing::HasSubstr("no data key")));
 }
 
 TEST(ChecksummedStoreTest, RefusesKeysThatArePaths) {

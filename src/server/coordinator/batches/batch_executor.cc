@@ -366,8 +366,8 @@ void BatchExecutor::HandleOutput(const QueryOutput& output) {
     if (running_batches_.contains(output.batch_id)) running_batches_[output.batch_id].storage_error = error;
   };
   try {
-    StoreFeedback(context_, batch->planned_queries.at(output.query), batch->plan->queries.at(output.query),
-                  output);
+    StoreFeedback(context_, output_shares_.GetReplicas(), batch->planned_queries.at(output.query),
+                  batch->plan->queries.at(output.query), output);
     output_shares_.StoreOutput(output.batch_id,
                                {batch->planned_queries.at(output.query), output.attempt_id,
                                 output.round_count, output.feedback_sections.size()},

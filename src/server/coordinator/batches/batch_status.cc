@@ -107,6 +107,14 @@ BatchStatus BatchStatusService::DescribeBatch(const LoggedBatch& batch) const {
   return status;
 }
 
+std::vector<LoggedBatch> BatchStatusService::ListRunningBatches() const {
+  // The log of an organization that has left may end inside the batches of others.
+  std::vector<LoggedBatch> batches =
+      context_.log.HasLeft() ? std::vector<LoggedBatch>() : context_.ListUnfinishedBatches();
+  std::ranges::move(answers_.ListUnopenedBatches(), std::back_inserter(batches));
+  return batches;
+}
+
 BatchStatus BatchStatusService::GetStatus(const StatusRequest& request) const {
   LoggedBatch batch = context_.GetNamedBatch(request.batch_id);
   if (request.is_long_poll) {

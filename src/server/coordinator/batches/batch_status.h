@@ -20,6 +20,8 @@ class BatchStatusService {
   BatchStatus DescribeBatch(const LoggedBatch& batch) const;
   BatchStatus GetStatus(const StatusRequest& request) const;
   std::vector<BatchStatus> ListStatuses() const;
+  // The unfinished batches, then those whose outputs this organization may have yet to open. One may be both.
+  std::vector<LoggedBatch> ListRunningBatches() const;
   std::vector<QueryText> ListQueryTexts(const std::string& batch_id) const;
   // The log orders the cancellation against each query's output, and the earlier one is the outcome.
   BatchStatus CancelQueries(const CancelRequest& request) const;

@@ -104,6 +104,12 @@ void Answers::OpenCommittedOutputs() {
   std::vector<CommittedOutput> outputs = ListCommittedOutputs(batches);
   std::erase_if(outputs,
                 [&](const CommittedOutput& output) { return is_settled(*output.batch, output.query); });
+  {
+    const std::scoped_lock lock(mutex_);
+    unopened_batch_ids_.clear();
+    for (const CommittedOutput& output : outputs) unopened_batch_ids_.insert(output.batch->record->batch_id);
+    for (const auto& [batch_id, queries] : overflowed_queries_) unopened_batch_ids_.insert(batch_id);
+  }
   deferred_answers_.ProcessOutputs(std::move(outputs), std::bind_front(&Answers::StoreOutcome, this));
   RerunOverflowedQueries();
   bool is_stalled = false;
@@ -146,6 +152,7 @@ void Answers::StoreOutcome(const LoggedBatch& batch, size_t query) {
   } catch (const std::exception& failure) {
     const std::scoped_lock lock(mutex_);
     stall_reason_ = fmt::format("the release of {} ({})", batch.record->queries[query].name, failure.what());
+    if (IsWaitingForShares(failure)) deferred_keys_.insert(MakeKey(batch, query));
     if (has_disk_error && unstored_keys_.insert(MakeKey(batch, query)).second)
       spdlog::warn("event=answer_not_stored batch={} query={} cause={:?}", batch.record->batch_id, query,
                    failure.what());
@@ -168,7 +175,7 @@ void Answers::StoreFailure(const std::string& key, const std::string& error) {
   }
 }
 
-void Answers::PreparePurge(const LoggedBatch& original) {
+void Answers::PreparePurge(const LoggedBatch& original, bool includes_feedback) {
   if (original.is_purged || original.record->recipient != context_.organization) return;
   const std::string name = context_.GetBatchName(original);
   for (size_t query = 0; query < original.outcomes.size(); ++query) {
@@ -179,9 +186,14 @@ void Answers::PreparePurge(const LoggedBatch& original) {
     if (batch.outcomes[query].kind != QueryOutcome::Kind::kCommitted) continue;
     QueryStatus status;
     FillStatus(batch, query, status);
-    if (status.state == QueryState::kRunning)
+    if (const std::scoped_lock lock(mutex_);
+        status.state == QueryState::kRunning && !deferred_keys_.contains(MakeKey(batch, query)))
       throw EnvironmentError(
           fmt::format("waiting for the answers of batch {0}; see `tercet status {0}`", name));
+    // The log cannot apply this rule: it must not show that a report has failed on its data (I6).
+    if (!includes_feedback && !batch.record->queries[query].feedback_recipients.empty() &&
+        !failures_.ReadRestorableValue(MakeKey(batch, query)))
+      throw UserError(DescribeKeptFeedback(name));
     if (status.error) StoreFailure(MakeKey(batch, query), *status.error);
   }
 }
@@ -340,7 +352,23 @@ bool Answers::LoadStoredOutcomes(const std::string& batch_id, const std::vector<
     const std::scoped_lock lock(mutex_);
     errors_.try_emplace({batch.log_index, query}, answer.error);
   }
+  // Only this coordinator can purge the batch from now on, so one confirmation lasts.
+  if (const std::scoped_lock lock(mutex_); unpurged_keys_.contains(original->storage_key)) return true;
+  if (!context_.log.IsReady() && !ConfirmNotPurged(context_, *original)) return false;
+  const std::scoped_lock lock(mutex_);
+  unpurged_keys_.insert(original->storage_key);
   return true;
+}
+
+std::vector<LoggedBatch> Answers::ListUnopenedBatches() const {
+  std::unique_lock lock(mutex_);
+  const std::set<std::string> batch_ids = unopened_batch_ids_;
+  lock.unlock();
+  std::vector<LoggedBatch> batches;
+  for (const std::string& batch_id : batch_ids) {
+    if (std::optional<LoggedBatch> batch = context_.FindBatch(batch_id)) batches.push_back(std::move(*batch));
+  }
+  return batches;
 }
 
 std::string Answers::GetStallReason() const {

@@ -33,12 +33,13 @@ class Answers {
   explicit Answers(const CoordinatorContext& context);
 
   // Returns once every committed output for this organization is opened and stored, or waits for the
-  // replaced party. One thread calls it. After a partition overflow it logs a rerun, or tries to again in the
-  // next call.
+  // replaced party or a worker. One thread calls it. After a partition overflow it logs a rerun, or tries to
+  // again in the next call.
   void OpenCommittedOutputs();
-  // Stores the failures of `original`. Throws UserError while it runs, and EnvironmentError until its outputs
-  // are opened.
-  void PreparePurge(const LoggedBatch& original);
+  // Stores the failures of `original`. Throws UserError while it runs, or if it has feedback parts and not
+  // `includes_feedback`. Throws EnvironmentError until its outputs are opened, or wait for a node that may
+  // never return.
+  void PreparePurge(const LoggedBatch& original, bool includes_feedback);
   // Copies the stored failures to the live workers, and restores those that only they have.
   void ExchangeFailures();
   // Asks the computing parties for the error classes of the purged outputs that this disk has not seen. One
@@ -50,9 +51,11 @@ class Answers {
   // until its answer is stored.
   void FillStatus(const LoggedBatch& batch, size_t query, QueryStatus& status) const;
   // Whether this disk alone has the final outcome of each of `query_names`, or of all queries if it is empty,
-  // in a batch whose name no later log entry can change. FillStatus and FetchAnswer then need no other
-  // organization.
+  // in a batch whose name no later log entry can change, and which is certainly not purged. FillStatus and
+  // FetchAnswer then need no other organization.
   bool LoadStoredOutcomes(const std::string& batch_id, const std::vector<std::string>& query_names);
+  // Those whose outputs OpenCommittedOutputs last tried to open, or to have rerun.
+  std::vector<LoggedBatch> ListUnopenedBatches() const;
   // Why the last attempt to open an output failed; empty if it succeeded.
   std::string GetStallReason() const;
   // Waits until the committed outputs of `batch` are stored, or until `deadline`.
@@ -91,6 +94,9 @@ class Answers {
   std::map<std::string, std::set<size_t>> overflowed_queries_;
   std::string stall_reason_;
   std::set<std::string> unstored_keys_;  // whose disk error has been logged
+  std::set<std::string> deferred_keys_;  // whose opening has failed with IsWaitingForShares
+  std::set<std::string> unpurged_keys_;  // the storage keys that LoadStoredOutcomes has confirmed
+  std::set<std::string> unopened_batch_ids_;
 };
 
 }  // namespace tercet

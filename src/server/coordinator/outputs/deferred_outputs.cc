@@ -4,14 +4,23 @@
 #include <mutex>
 
 #include "common/threads.h"
-#include "server/coordinator/outputs/replaced_party.h"
+#include "server/coordinator/outputs/release_protocol.h"
 
 namespace tercet {
 namespace {
 
 constexpr std::chrono::seconds kRetryInterval{2};
+constexpr std::string_view kWaitMessage = "waiting for the output shares of ";
 
 }  // namespace
+
+void FailWaitingForShares(const std::string& holder) {
+  throw EnvironmentError(std::string(kWaitMessage) + holder);
+}
+
+bool IsWaitingForShares(const std::exception& error) {
+  return std::string_view(error.what()).find(kWaitMessage) != std::string_view::npos;
+}
 
 void DeferredOutputs::ProcessOutputs(std::vector<CommittedOutput> outputs,
                                      const std::function<void(const LoggedBatch&, size_t query)>& process) {
@@ -20,7 +29,7 @@ void DeferredOutputs::ProcessOutputs(std::vector<CommittedOutput> outputs,
       process(*output.batch, output.query);
       return true;
     } catch (const EnvironmentError& error) {
-      if (!IsWaitingForReplacedParty(error)) throw;
+      if (!IsWaitingForShares(error)) throw;
       return false;
     }
   };

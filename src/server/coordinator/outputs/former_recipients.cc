@@ -45,9 +45,15 @@ Organization FormerRecipients::LoadKeys(const std::string& name) const {
 
 void FormerRecipients::UpdateAccess() {
   if (!context_.FindParty(context_.organization)) return;
+  for (const LoggedBatch& batch : new_batches_.ListBatches()) {
+    recipients_.insert(batch.record->recipient);
+    for (const BatchQuery& query : batch.record->queries)
+      recipients_.insert(query.feedback_recipients.begin(), query.feedback_recipients.end());
+    new_batches_.RemoveBatch(batch);
+  }
   std::set<std::string> names;
   context_.log.ReadState([&](const LogState& state) {
-    for (const std::string& name : state.GetRecipients()) {
+    for (const std::string& name : recipients_) {
       if (state.GetPolicyChanges().HasLeft(name) && !context_.federation.organizations.contains(name))
         names.insert(name);
     }

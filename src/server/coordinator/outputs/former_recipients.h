@@ -1,11 +1,12 @@
-// Keeps the answers of a recipient that has left within its reach (I12). The computing parties still accept
-// its coordinator, which can read the log up to its last batch, its ledger marks and its output shares, and
-// nothing else.
+// Keeps the answers and feedback parts of a recipient that has left within its reach (I12). The computing
+// parties still accept its coordinator, which can read the log up to its last batch, its ledger marks and the
+// shares of its outputs and parts, and nothing else.
 #pragma once
 
 #include <set>
 #include <string>
 
+#include "server/coordinator/batches/batch_worklist.h"
 #include "server/coordinator/context.h"
 #include "server/storage/policy_store.h"
 
@@ -29,6 +30,8 @@ class FormerRecipients {
   const PolicySource& source_;
   ChecksummedStore store_;
   std::set<std::string> names_;  // at the last update
+  BatchWorklist new_batches_{context_.log};
+  std::set<std::string> recipients_;  // of the earlier batches, and of their feedback parts
 };
 
 }  // namespace tercet

@@ -9,6 +9,7 @@
 #include "server/api/replacement_protocol.h"
 #include "server/coordinator/outputs/committed_output.h"
 #include "server/coordinator/outputs/purged_outcomes.h"
+#include "server/coordinator/snapshots/logged_catalog.h"
 
 namespace tercet {
 namespace {
@@ -17,12 +18,12 @@ constexpr std::chrono::milliseconds kConfirmationInterval{500};
 // Replaces a confirmation whose shares were lost. It differs between the parties, so it never commits.
 constexpr std::string_view kLostAttemptPrefix = "lost at ";
 
-std::string MakeKey(const LoggedBatch& batch, size_t query, const std::string& attempt_id) {
-  return fmt::format("{}-{}-{}", batch.storage_key, query, ComputeSha256Hex(attempt_id));
+SharedOutput ParseOutput(std::string bytes) {
+  return ConvertBody<SharedOutput>(DecodeBody(Payload(std::move(bytes))));
 }
 
 std::string MakeCommittedKey(const LoggedBatch& batch, size_t query) {
-  return MakeKey(batch, query, batch.outcomes[query].GetAttemptId());
+  return MakeOutputKey(batch, query, batch.outcomes[query].GetAttemptId());
 }
 
 // A party's shares of the partition overflow bit of `output`.
@@ -76,10 +77,19 @@ Message MakeSharesMessage(const CoordinatorContext& context, LedgerMarks& marks,
 
 }  // namespace
 
+std::string MakeOutputKey(const LoggedBatch& batch, size_t query, const std::string& attempt_id) {
+  return fmt::format("{}-{}-{}", batch.storage_key, query, ComputeSha256Hex(attempt_id));
+}
+
+bool NamesStoredAttempt(const StoredOutput& confirmation) {
+  return !confirmation.attempt_id.empty() && !confirmation.attempt_id.starts_with(kLostAttemptPrefix);
+}
+
 OutputShares::OutputShares(const CoordinatorContext& context, LedgerMarks& marks,
-                           std::chrono::milliseconds scrub_interval)
+                           const ShareReplicas& replicas, std::chrono::milliseconds scrub_interval)
     : context_(context),
       marks_(marks),
+      replicas_(replicas),
       scrub_interval_(scrub_interval),
       party_(FindShareRole(context.federation, context.organization)),
       store_(context, "outputs"),
@@ -91,6 +101,7 @@ OutputShares::OutputShares(const CoordinatorContext& context, LedgerMarks& marks
                                   ConvertBody<OutputRequest>(DecodeBody(request.payload)));
   });
   if (!context.FindParty(context.organization)) return;
+  ServePurgeStates(context);
   for (std::string& key : store_.ListKeys()) unchecked_keys_.insert(std::move(key));
   context.transport.RegisterHandler(kReleaseOutput.type, [this](const Request& request) {
     return ReleaseOutput(request.peer.organization, ConvertBody<OutputRequest>(DecodeBody(request.payload)));
@@ -112,8 +123,16 @@ OutputShares::OutputShares(const CoordinatorContext& context, LedgerMarks& marks
 void OutputShares::StoreOutput(const std::string& batch_id, const StoredOutput& output,
                                const SharedOutput& shares) {
   const LoggedBatch batch = context_.GetBatch(batch_id);
-  const std::string key = MakeKey(batch, output.query, output.attempt_id);
-  store_.WriteBatchValue(batch, key, EncodeBody(shares).payload.GetBytes());
+  const std::string key = MakeOutputKey(batch, output.query, output.attempt_id);
+  const Payload value = EncodeBody(shares).payload;
+  store_.WriteBatchValue(batch, key, value.GetBytes());
+  try {
+    replicas_.StoreNewReplicas(key, [&](const WorkerAddress& worker) {
+      replicas_.StoreOutputReplica(worker, key, value.GetBytes());
+    });
+  } catch (const EnvironmentError& error) {
+    spdlog::warn("event=output_not_replicated key={} cause={:?}", key, error.what());  // it is repeated later
+  }
   {
     const std::scoped_lock lock(mutex_);
     latest_outputs_[batch_id][output.query] = output;
@@ -121,6 +140,23 @@ void OutputShares::StoreOutput(const std::string& batch_id, const StoredOutput& 
     has_new_output_ = true;
   }
   output_stored_.notify_all();
+}
+
+void OutputShares::WithdrawOutput(const LoggedBatch& batch, const StoredOutput& confirmation) {
+  const std::string& batch_id = batch.record->batch_id;
+  {
+    const std::scoped_lock lock(mutex_);
+    StoredOutput& latest =
+        latest_outputs_[batch_id].try_emplace(confirmation.query, confirmation).first->second;
+    if (latest.attempt_id != confirmation.attempt_id) return;
+    latest = {confirmation.query, std::string(kLostAttemptPrefix) + context_.organization};
+    has_new_output_ = true;
+  }
+  output_stored_.notify_all();
+  spdlog::warn("event=output_withdrawn batch={} query={}", batch_id, confirmation.query);
+  const std::vector<size_t> planned_queries = ListPlannedQueries(*batch.record);
+  context_.runtime.RepeatDelivery(
+      batch_id, std::ranges::find(planned_queries, confirmation.query) - planned_queries.begin());
 }
 
 void OutputShares::ConfirmOutputs() {
@@ -148,11 +184,11 @@ std::vector<StoredOutput> OutputShares::ListUnconfirmedOutputs(const LoggedBatch
   const std::map<size_t, StoredOutput>& latest = latest_outputs_[batch.record->batch_id];
   std::vector<StoredOutput> outputs;
   for (const size_t query : batch.ListQueries(QueryOutcome::Kind::kPending)) {
-    const std::string& confirmed_id = batch.outcomes[query].outputs[*party_].attempt_id;
+    const StoredOutput& confirmation = batch.outcomes[query].outputs[*party_];
     if (latest.contains(query)) {
-      if (latest.at(query).attempt_id != confirmed_id) outputs.push_back(latest.at(query));
-    } else if (!confirmed_id.empty() && !confirmed_id.starts_with(kLostAttemptPrefix) &&
-               !store_.ReadRestorableValue(MakeKey(batch, query, confirmed_id))) {
+      if (latest.at(query).attempt_id != confirmation.attempt_id) outputs.push_back(latest.at(query));
+    } else if (NamesStoredAttempt(confirmation) &&
+               !ReadStoredValue(MakeOutputKey(batch, query, confirmation.attempt_id))) {
       outputs.push_back({query, std::string(kLostAttemptPrefix) + context_.organization});
     }
   }
@@ -207,10 +243,21 @@ void OutputShares::RepairOutput(const LoggedBatch& batch, size_t query) {
 SharedOutput OutputShares::LoadCommittedOutput(const LoggedBatch& batch, size_t query, bool* is_unreadable) {
   const std::string key = MakeCommittedKey(batch, query);
   if (std::optional<SharedOutput> output = ReadOutput(key, is_unreadable)) return std::move(*output);
-  SharedOutput output = FetchShares(batch, {batch.record->batch_id, query});
+  SharedOutput output = RecoverShares(batch, query);
   store_.WriteBatchValue(batch, key, EncodeBody(output).payload.GetBytes());
   spdlog::info("event=output_repaired batch={} query={}", batch.record->batch_id, query);
   return output;
+}
+
+// The other parties come first, so that a single loss never waits for a worker.
+SharedOutput OutputShares::RecoverShares(const LoggedBatch& batch, size_t query) {
+  try {
+    return FetchShares(batch, {batch.record->batch_id, query});
+  } catch (const std::runtime_error&) {
+    std::optional<std::string> bytes = replicas_.ReadOutputReplica(MakeCommittedKey(batch, query));
+    if (!bytes) throw;
+    return ParseOutput(std::move(*bytes));
+  }
 }
 
 SharedOutput OutputShares::FetchShares(const LoggedBatch& batch, const OutputRequest& request) {
@@ -221,8 +268,10 @@ SharedOutput OutputShares::FetchShares(const LoggedBatch& batch, const OutputReq
                         {.stop_token = context_.stop_token});
     } catch (const UserError&) {
       if (!replaced_party_.CanSubstituteFor(party, batch)) throw;
-      return replaced_party_.FetchRepairComponent(request);
+    } catch (const EnvironmentError& error) {
+      if (!IsWaitingForShares(error) || !replaced_party_.CanSubstituteFor(party, batch)) throw;
     }
+    return replaced_party_.FetchRepairComponent(request);
   };
   const SharedOutput from_previous = fetch_component(2);
   const SharedOutput from_next = fetch_component(1);
@@ -234,7 +283,7 @@ std::optional<SharedOutput> OutputShares::ReadErrorShares(const std::string& key
   if (const std::optional<SharedOutput> output = ReadOutput(key, nullptr)) return ExtractErrorShares(*output);
   std::optional<std::string> bytes = error_classes_.ReadRestorableValue(key);
   if (!bytes) return std::nullopt;
-  return ConvertBody<SharedOutput>(DecodeBody(Payload(std::move(*bytes))));
+  return ParseOutput(std::move(*bytes));
 }
 
 void OutputShares::RepairErrorShares(const LoggedBatch& purged_batch, size_t query) {
@@ -254,7 +303,7 @@ void OutputShares::RepairErrorShares(const LoggedBatch& purged_batch, size_t que
 std::optional<SharedOutput> OutputShares::ReadOutput(const std::string& key, bool* is_unreadable) const {
   std::optional<std::string> bytes = store_.ReadRestorableValue(key, is_unreadable);
   if (!bytes) return std::nullopt;
-  return ConvertBody<SharedOutput>(DecodeBody(Payload(std::move(*bytes))));
+  return ParseOutput(std::move(*bytes));
 }
 
 std::vector<std::string> OutputShares::TakeUncheckedKeys(const LoggedBatch& batch) {
@@ -312,6 +361,10 @@ SharedOutput OutputShares::ReadRequestedShares(const std::string& requester, con
   bool is_unreadable = false;
   std::optional<SharedOutput> output =
       request.is_error_class ? ReadErrorShares(key) : ReadOutput(key, &is_unreadable);
+  if (!output && !request.is_error_class) {
+    if (std::optional<std::string> bytes = replicas_.ReadOutputReplica(key))
+      return ParseOutput(std::move(*bytes));
+  }
   if (is_unreadable) throw EnvironmentError(context_.organization + " cannot read its shares of the output");
   if (!output)
     throw UserError(

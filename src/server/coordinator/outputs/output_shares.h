@@ -2,8 +2,8 @@
 //
 // A party syncs its shares, then confirms their attempt ID in the log. The third equal confirmation commits
 // the output. Only then, on the commit certificate that made the entry visible here, do shares go to the
-// recipient. They are kept for good, and repaired from the other two parties, or with the help of a
-// replaced one, which serves nothing else.
+// recipient. They are kept until a purge, with replicas at the party's workers. They are repaired from the
+// other two parties, from those replicas, or with the help of a replaced party, which serves nothing else.
 #pragma once
 
 #include <condition_variable>
@@ -18,24 +18,39 @@
 #include "server/coordinator/outputs/deferred_outputs.h"
 #include "server/coordinator/outputs/purged_outputs.h"
 #include "server/coordinator/outputs/replaced_party.h"
+#include "server/coordinator/outputs/share_replicas.h"
 
 namespace tercet {
+
+std::string MakeOutputKey(const LoggedBatch& batch, size_t query, const std::string& attempt_id);
+// False if the party has confirmed no output, or has withdrawn its confirmation.
+bool NamesStoredAttempt(const StoredOutput& confirmation);
 
 // Thread-safe.
 class OutputShares {
  public:
   // Registers its handlers. RepairOutputs verifies one finished batch again in each `scrub_interval`.
-  OutputShares(const CoordinatorContext& context, LedgerMarks& marks,
+  OutputShares(const CoordinatorContext& context, LedgerMarks& marks, const ShareReplicas& replicas,
                std::chrono::milliseconds scrub_interval);
 
   // Durable on return. ConfirmOutputs logs it.
   void StoreOutput(const std::string& batch_id, const StoredOutput& output, const SharedOutput& shares);
+  // Has ConfirmOutputs withdraw `confirmation`, and the runtime deliver the output again. Has no effect if
+  // another attempt has been stored since.
+  void WithdrawOutput(const LoggedBatch& batch, const StoredOutput& confirmation);
+  // The file of this coordinator, unless it is missing, corrupt or unreadable. Repairs nothing.
+  std::optional<std::string> ReadStoredValue(const std::string& key) const {
+    return store_.ReadRestorableValue(key);
+  }
+  // Repairs the shares if necessary. Throws UserError if another party has lost its own too.
+  SharedOutput LoadCommittedOutput(const LoggedBatch& batch, size_t query, bool* is_unreadable = nullptr);
+  const ShareReplicas& GetReplicas() const { return replicas_; }
 
   // Each of these two is called by one thread, repeatedly, at a computing party.
   // Waits briefly for a new output, then makes this party's confirmations in the log match its disk.
   void ConfirmOutputs();
   // Returns once the shares of every committed output are intact here, lost at two parties, waiting for
-  // the replaced party, or unreadable and not repairable yet.
+  // the replaced party or a worker, or unreadable and not repairable yet.
   void RepairOutputs();
 
   // Verifies and repairs the shares of every committed output now, and returns their number. Throws
@@ -46,12 +61,12 @@ class OutputShares {
 
  private:
   std::vector<StoredOutput> ListUnconfirmedOutputs(const LoggedBatch& batch);
-  // Repairs the shares if necessary. Throws UserError if another party has lost its own too.
-  SharedOutput LoadCommittedOutput(const LoggedBatch& batch, size_t query, bool* is_unreadable = nullptr);
   std::optional<SharedOutput> ReadOutput(const std::string& key, bool* is_unreadable) const;
   std::optional<SharedOutput> ReadErrorShares(const std::string& key) const;
   // This party's shares, from the other two. Throws as LoadCommittedOutput does.
   SharedOutput FetchShares(const LoggedBatch& batch, const OutputRequest& request);
+  // Likewise, or else from its workers.
+  SharedOutput RecoverShares(const LoggedBatch& batch, size_t query);
   void RepairOutput(const LoggedBatch& batch, size_t query);
   void RepairErrorShares(const LoggedBatch& purged_batch, size_t query);
   std::vector<std::string> TakeUncheckedKeys(const LoggedBatch& batch);
@@ -68,6 +83,7 @@ class OutputShares {
 
   const CoordinatorContext& context_;
   LedgerMarks& marks_;
+  const ShareReplicas& replicas_;
   const std::chrono::milliseconds scrub_interval_;
   const std::optional<int> party_;  // as FindShareRole
   ReplacedParty replaced_party_{context_};

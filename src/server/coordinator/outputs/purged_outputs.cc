@@ -1,5 +1,13 @@
 #include "server/coordinator/outputs/purged_outputs.h"
 
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <array>
+
+#include "common/threads.h"
+#include "server/coordinator/outputs/release_protocol.h"
+
 namespace tercet {
 
 PurgeableStore::PurgeableStore(const CoordinatorContext& context, std::string_view directory_name)
@@ -29,6 +37,31 @@ void PurgeableStore::RemovePurgedValues(const std::function<void(const std::stri
     }
   }
   purged_count_ = purged_keys.size();
+}
+
+void ServePurgeStates(const CoordinatorContext& context) {
+  context.transport.RegisterHandler(kGetPurgeState.type, [&context](const Request& request) {
+    const auto batch = context.FindBatch(ConvertBody<std::string>(DecodeBody(request.payload)));
+    const bool is_known = batch && batch->record->recipient == request.peer.organization;
+    return EncodeBody(is_known ? PurgeState{batch->storage_key, batch->is_purged} : PurgeState{});
+  });
+}
+
+bool ConfirmNotPurged(const CoordinatorContext& context, const LoggedBatch& batch) {
+  constexpr std::chrono::seconds kResponseTimeout{2};
+  std::array<PurgeState, 3> states;
+  RunInParallel(states.size(), [&](size_t index) {
+    const std::string& party = context.federation.computing_parties[index];
+    try {
+      if (party == context.organization) return;
+      states[index] = CallMethod(context.transport, context.GetCoordinatorEndpoint(party), kGetPurgeState,
+                                 batch.record->batch_id, {kResponseTimeout, context.stop_token});
+    } catch (const std::runtime_error& error) {
+      spdlog::debug("event=purge_state_unavailable party={} cause={:?}", party, error.what());
+    }
+  });
+  return std::ranges::count(states, batch.storage_key, &PurgeState::storage_key) > 0 &&
+         std::ranges::none_of(states, &PurgeState::is_purged);
 }
 
 }  // namespace tercet

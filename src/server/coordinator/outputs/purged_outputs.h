@@ -27,4 +27,10 @@ class PurgeableStore : public ChecksummedStore {
   std::optional<size_t> purged_count_;  // at the last call of RemovePurgedValues
 };
 
+// Registers the handler of kGetPurgeState, which tells a batch's recipient alone.
+void ServePurgeStates(const CoordinatorContext& context);
+// For a coordinator whose disk may be older than a purge, which all three parties would have logged: whether
+// another party knows `batch`, and none that responds has logged its purge.
+bool ConfirmNotPurged(const CoordinatorContext& context, const LoggedBatch& batch);
+
 }  // namespace tercet

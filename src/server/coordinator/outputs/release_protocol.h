@@ -82,4 +82,18 @@ inline constexpr Method<OutputRequest, NoBody> kConfirmOverflow{{.name = "output
                                                                  .request_class = EgressClass::kControl,
                                                                  .has_public_errors = true}};
 
+// From a recipient that has yet to catch up to a computing party, with a batch's ID, for what the party's log
+// has of that batch. The party answers also while the log is stalled.
+struct PurgeState {
+  std::string storage_key;  // empty if the batch is unknown
+  bool is_purged = false;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PurgeState, storage_key, is_purged)
+inline constexpr Method<std::string, PurgeState> kGetPurgeState{{.name = "output.get_purge_state",
+                                                                 .sender_roles = {Role::kCoordinator},
+                                                                 .request_class = EgressClass::kControl,
+                                                                 .response_class = EgressClass::kControl,
+                                                                 .allows_former_members = true,
+                                                                 .allows_other_parties = true}};
+
 }  // namespace tercet

@@ -4,24 +4,18 @@
 #include <spdlog/spdlog.h>
 
 #include "server/api/worker_protocol.h"
+#include "server/coordinator/outputs/deferred_outputs.h"
 
 namespace tercet {
 namespace {
 
-constexpr std::string_view kWaitMessage = "waiting for the output shares of the replaced party ";
 constexpr std::chrono::seconds kProbeTimeout{2};
 
 }  // namespace
 
-bool IsWaitingForReplacedParty(const std::exception& error) {
-  return std::string_view(error.what()).find(kWaitMessage) != std::string_view::npos;
-}
-
 bool ReplacedParty::CanSubstituteFor(const std::string& organization, const LoggedBatch& batch) const {
   const std::optional<PartyReplacement>& replacement = context_.federation.replacement;
-  if (!replacement || replacement->successor != organization ||
-      !context_.federation.organizations.contains(replacement->replaced_party))
-    return false;
+  if (!replacement || replacement->successor != organization) return false;
   uint64_t replacement_index = 0;
   context_.log.ReadStore(
       [&](const LogStore& store) { replacement_index = store.GetReplacementEntry().index; });
@@ -29,6 +23,10 @@ bool ReplacedParty::CanSubstituteFor(const std::string& organization, const Logg
 }
 
 SharedOutput ReplacedParty::FetchRepairComponent(const OutputRequest& request) {
+  // A vote on its departure is refused while an output waits, but replaced federation files need no vote.
+  if (!IsMember())
+    FailWaitingForShares(
+        fmt::format("the replaced party {}, which must join the federation again", GetName()));
   try {
     if (!is_unavailable_) {
       return CallMethod(context_.transport, context_.GetCoordinatorEndpoint(GetName()), kRepairOutput,
@@ -38,7 +36,7 @@ SharedOutput ReplacedParty::FetchRepairComponent(const OutputRequest& request) {
     if (!is_unavailable_.exchange(true))
       spdlog::warn("event=replaced_party_awaited party={} cause={:?}", GetName(), error.what());
   }
-  throw EnvironmentError(fmt::format("{}{}", kWaitMessage, GetName()));
+  FailWaitingForShares("the replaced party " + GetName());
 }
 
 void ReplacedParty::ProbeAvailability() {

@@ -6,24 +6,20 @@
 #pragma once
 
 #include <atomic>
-#include <exception>
 
 #include "server/coordinator/context.h"
 #include "server/coordinator/outputs/release_protocol.h"
 
 namespace tercet {
 
-// Whether `error`, which may come from another organization, says that an output waits for the replaced
-// party.
-bool IsWaitingForReplacedParty(const std::exception& error);
-
 // A survivor's access to those shares. Thread-safe.
 class ReplacedParty {
  public:
   explicit ReplacedParty(const CoordinatorContext& context) : context_(context) {}
 
-  // Whether `organization` is the successor, and its predecessor is a member that may have shares of `batch`.
+  // Whether `organization` is the successor, and its predecessor may have shares of `batch`.
   bool CanSubstituteFor(const std::string& organization, const LoggedBatch& batch) const;
+  bool IsMember() const { return context_.federation.organizations.contains(GetName()); }
   // As kRepairOutput. After an EnvironmentError, it throws without a call until ProbeAvailability succeeds.
   SharedOutput FetchRepairComponent(const OutputRequest& request);
   void ProbeAvailability();

@@ -417,7 +417,8 @@ std::optional<std::string> PolicyService::FindAdoptedId(const PolicyVote& vote) 
   });
 }
 
-PolicyChangeInfo PolicyService::VoteForChange(const PolicyVote& vote) const {
+PolicyChangeInfo PolicyService::VoteForChange(
+    const PolicyVote& vote, const std::function<void(const std::string&)>& check_departure) const {
   // Before any wait, so that the request of an interrupted client cannot override a later decision.
   const uint64_t base_index = context_.log.GetIndex();
   if (!vote.is_dry_run) ++vote_count_;
@@ -434,6 +435,7 @@ PolicyChangeInfo PolicyService::VoteForChange(const PolicyVote& vote) const {
   if (!record.voters.contains(context_.organization))
     throw UserError(
         fmt::format("{} leaves with this change, which does not need its vote", context_.organization));
+  for (const std::string& name : std::views::keys(record.leaving_organizations)) check_departure(name);
   record.base_index = base_index;
   for (const auto& [name, former] : ListFormerMembers()) {
     if (!record.document.organizations.contains(name)) continue;

@@ -33,8 +33,10 @@ class PolicyService {
   PolicyStatus GetStatus() const;
   // Repairs the stored copy of the running policy, and reports what could not be carried over.
   std::vector<Diagnosis> DiagnosePolicies() const;
-  // Throws UserError if the change is invalid or cannot work.
-  PolicyChangeInfo VoteForChange(const PolicyVote& vote) const;
+  // Throws UserError if the change is invalid or cannot work. `check_departure` gets each organization that
+  // would leave, and may throw too.
+  PolicyChangeInfo VoteForChange(const PolicyVote& vote,
+                                 const std::function<void(const std::string&)>& check_departure) const;
   void WithdrawVote();
 
  private:

@@ -112,34 +112,48 @@ std::vector<WorkerAddress> OrderTargets(size_t rank, const std::vector<WorkerAdd
   return preferred;
 }
 
+StoredCopies StoreOnTargets(const std::vector<WorkerAddress>& targets, size_t copy_count,
+                            const std::function<void(const WorkerAddress&)>& store) {
+  StoredCopies copies{std::vector<WorkerAddress>(copy_count)};
+  std::atomic<size_t> next_index = 0;
+  std::mutex mutex;
+  RunInParallel(copy_count, [&](size_t copy) {
+    for (size_t index = next_index++; index < targets.size(); index = next_index++) {
+      try {
+        store(targets[index]);
+        copies.holders[copy] = targets[index];
+        return;
+      } catch (const EnvironmentError& error) {
+        const std::scoped_lock lock(mutex);
+        if (copies.first_error.empty()) copies.first_error = error.what();
+      }
+    }
+  });
+  std::erase_if(copies.holders, [](const WorkerAddress& holder) { return holder.name.empty(); });
+  return copies;
+}
+
 std::vector<WorkerAddress> StoreReplicas(const CoordinatorContext& context,
                                          const std::vector<SegmentCopy>& sources,
                                          const std::vector<WorkerAddress>& targets, size_t copy_count,
                                          std::chrono::milliseconds stall_timeout) {
-  std::vector<WorkerAddress> holders(copy_count);
-  std::atomic<size_t> next_index = 0;
-  std::mutex mutex;
-  std::string first_error;
-  RunInParallel(copy_count, [&](size_t copy) {
-    for (size_t index = next_index++; index < targets.size(); index = next_index++) {
-      for (const SegmentCopy& source : sources) {
-        try {
-          const auto call = [&](const CoordinatorContext& call_context, const std::string& call_id) {
-            SegmentCopy request = source;
-            request.call_id = call_id;
-            call_context.CallWorker(targets[index], kStoreSegment, request, kBulkCallTimeout);
-          };
-          RunWatchedCall(context, targets[index], "storing a segment", stall_timeout, call);
-          holders[copy] = targets[index];
-          return;
-        } catch (const EnvironmentError& error) {
-          const std::scoped_lock lock(mutex);
-          if (first_error.empty()) first_error = error.what();
-        }
+  const auto [holders, first_error] = StoreOnTargets(targets, copy_count, [&](const WorkerAddress& target) {
+    std::string source_error;
+    for (const SegmentCopy& source : sources) {
+      try {
+        const auto call = [&](const CoordinatorContext& call_context, const std::string& call_id) {
+          SegmentCopy request = source;
+          request.call_id = call_id;
+          call_context.CallWorker(target, kStoreSegment, request, kBulkCallTimeout);
+        };
+        return RunWatchedCall(context, target, "storing a segment", stall_timeout, call);
+      } catch (const EnvironmentError& error) {
+        if (source_error.empty()) source_error = error.what();
       }
     }
+    throw EnvironmentError(source_error);
   });
-  if (std::ranges::count(holders, "", &WorkerAddress::name) == 0) return holders;
+  if (holders.size() == copy_count) return holders;
   throw EnvironmentError(first_error.empty() ? "too few workers are running to store a segment"
                                              : first_error);
 }

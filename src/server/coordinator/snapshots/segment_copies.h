@@ -1,6 +1,7 @@
 // Copies segments to workers, and uses another worker or another source where one fails.
 #pragma once
 
+#include <functional>
 #include <set>
 #include <string>
 #include <vector>
@@ -19,6 +20,15 @@ std::vector<size_t> PlaceSegment(size_t rank, size_t worker_count);
 // failure domain precedes the second of any, and so on.
 std::vector<WorkerAddress> OrderTargets(size_t rank, const std::vector<WorkerAddress>& workers,
                                         std::vector<WorkerAddress> preferred = {});
+
+struct StoredCopies {
+  std::vector<WorkerAddress> holders;
+  std::string first_error;  // empty if no call has failed
+};
+// Calls `store` concurrently, in the order of `targets`, until `copy_count` calls have thrown no
+// EnvironmentError or no target is left.
+StoredCopies StoreOnTargets(const std::vector<WorkerAddress>& targets, size_t copy_count,
+                            const std::function<void(const WorkerAddress&)>& store);
 
 // Stores one segment on the first `copy_count` of `targets` that can store it from any of `sources`, and
 // returns those. Throws EnvironmentError if fewer can. `stall_timeout` is that of RunWatchedCall.

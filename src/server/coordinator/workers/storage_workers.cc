@@ -33,21 +33,24 @@ size_t StorageWorkers::CountRequiredReplicas() const {
   return std::clamp<size_t>(ListKnownWorkers().size(), 1, context_.replica_count);
 }
 
-std::vector<WorkerAddress> StorageWorkers::ListStorageWorkers() const {
-  std::vector<WorkerAddress> live_workers;
-  std::vector<std::string> absent_names;
-  for (const WorkerStatus& worker : ListKnownWorkers()) {
-    if (worker.is_live) {
-      const std::scoped_lock lock(mutex_);
-      const auto domain = failure_domains_.find(worker.name);
-      live_workers.push_back(
-          {worker.name, worker.address, domain == failure_domains_.end() ? "" : domain->second});
-    } else {
-      absent_names.push_back(worker.name);
-    }
+std::vector<WorkerAddress> StorageWorkers::ListRunningWorkers() const {
+  std::vector<WorkerAddress> workers = context_.ListLiveWorkers();
+  const std::scoped_lock lock(mutex_);
+  for (WorkerAddress& worker : workers) {
+    if (failure_domains_.contains(worker.name)) worker.failure_domain = failure_domains_.at(worker.name);
   }
+  return workers;
+}
+
+std::vector<WorkerAddress> StorageWorkers::ListStorageWorkers() const {
+  std::vector<WorkerAddress> live_workers = ListRunningWorkers();
   const size_t required_count = CountRequiredReplicas();
   if (live_workers.size() >= required_count) return live_workers;
+  std::vector<std::string> absent_names;
+  for (const WorkerStatus& worker : ListKnownWorkers()) {
+    if (std::ranges::count(live_workers, worker.name, &WorkerAddress::name) == 0)
+      absent_names.push_back(worker.name);
+  }
   if (absent_names.empty()) throw EnvironmentError("waiting for a worker of " + context_.organization);
   throw EnvironmentError(
       fmt::format("waiting for {} running workers to store the replicas; start {}, or run `tercet "

@@ -27,8 +27,10 @@ class StorageWorkers {
   bool IsRetired(const std::string& name) const;
   // The configured replica_count, unless fewer workers are known.
   size_t CountRequiredReplicas() const;
-  // The running workers. Throws EnvironmentError, naming the others, if they are too few for the replicas of
-  // a new snapshot.
+  // Sorted by name, with their failure domains.
+  std::vector<WorkerAddress> ListRunningWorkers() const;
+  // Those. Throws EnvironmentError, naming the others, if they are too few for the replicas of a new
+  // snapshot.
   std::vector<WorkerAddress> ListStorageWorkers() const;
 
   // The inventories of the workers that respond. It also exchanges the roster with them.
