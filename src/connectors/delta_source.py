@@ -41,6 +41,10 @@ def open_table(request: Request, version: int | None) -> tuple[DeltaTable, pyarr
     """Also return its pin. A table that was created again has the same versions, but other files."""
     url = request.resolve_location()
     storage_options = get_storage_options(request, url)
+    if unquote(request.location) != request.location:
+        raise UserError(
+            "delta-rs would decode the % in --from; write the character itself, or rename the table"
+        )
     if storage_options:  # delta-rs parses it as a URL
         location = request.location.removesuffix("/")
         url = url.removesuffix(location) + quote(location)

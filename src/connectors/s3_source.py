@@ -6,6 +6,7 @@ then downloads its own objects.
 
 import hashlib
 import json
+import re
 from pathlib import Path, PurePosixPath
 from typing import Any
 
@@ -83,16 +84,27 @@ class Mirror:
                 self.download_object(entry)
 
     def mirror_ancestors(self) -> None:
-        """Up to the declared root, so that a location inside a lakehouse table is refused."""
+        """So that a location inside a lakehouse table is refused."""
         components = self.key.split("/")
-        for depth in range(
-            len(components) - len(PurePosixPath(self.request.location).parts), len(components)
-        ):
-            entries = self.list_entries("".join(f"{name}/" for name in components[:depth]), "/")
+        root_depth = len(components) - len(PurePosixPath(self.request.location).parts)
+        for depth in range(len(components)):
+            prefix = "".join(f"{name}/" for name in components[:depth])
+            entries = self.list_entries(prefix, "/") if depth >= root_depth else self.list_logs(prefix)
             self.create_placeholders(entries)
             for key in (entry["Key"] for entry in entries):
                 if key.endswith("/") and PurePosixPath(key).name in LOG_DIRECTORY_NAMES:
                     self.create_placeholders(self.list_entries(key, "/"))
+
+    def list_logs(self, prefix: str) -> list[Any]:
+        """The directories above the declared root that may be logs, if the account may list them."""
+        entries = []
+        try:
+            for name in ["_", ".hoodie", *LOG_DIRECTORY_NAMES]:
+                entries += self.list_entries(prefix + name, "/")
+        except ClientError as error:
+            if error.response["Error"]["Code"] != "AccessDenied":
+                raise
+        return [entry for entry in entries if re.fullmatch(r"(.*/)?\.?\w+/", entry["Key"])]
 
     def download_object(self, entry: Any) -> None:
         try:

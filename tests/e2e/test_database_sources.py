@@ -296,3 +296,16 @@ adbc_source.check_sqlite_storage_classes(database, pyarrow.schema([("amount", "{
     command = [ENVIRONMENTS / "adbc" / "bin" / "python", "-Bc", script]
     result = subprocess.run(command, cwd=ROOT / "src" / "connectors", capture_output=True, text=True)
     assert (result.returncode != 0, "mixes storage classes" in result.stderr) == (is_refused, is_refused)
+
+
+def test_numeric_converts_by_its_value(executable, tmp_path, postgresql):
+    connection, uri = postgresql
+    connection.execute("""
+        CREATE TABLE rates AS SELECT 1 AS sale_id, '{"a": 1}'::jsonb AS customer, 'EU' AS region,
+            1.500::numeric(9, 3) AS amount, 0.1 AS rate""")
+    with run_source_federation(executable, tmp_path, ", rate DOUBLE") as bank:
+        bank.declare_source("adbc", kind="adbc", driver=DRIVER, uri=bank.write_credential("uri", uri))
+        bank.add_snapshot("rates")
+        assert bank.query_row("sum(amount), max(rate), max(length(customer))") == "1.50,0.1,8"
+        connection.execute("UPDATE rates SET rate = 9007199254740993")
+        assert "a DOUBLE would round" in bank.add_snapshot("rates", expected_exit_code=1)

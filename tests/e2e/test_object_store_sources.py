@@ -143,6 +143,8 @@ def test_unfinished_exports_and_invalid_locations_are_refused(bank, lake):
         ("../sales", "below the source's root"),
     ]:
         assert expected_error in bank.add_snapshot(location, expected_exit_code=1)
+    lake.declare_source("s3", root="s3://lake/risk/old/region=EU")
+    assert "of a Delta Lake table" in bank.add_snapshot("0.csv", expected_exit_code=1)
 
 
 def test_only_declared_credentials_are_used(bank, lake):
@@ -275,6 +277,7 @@ def test_delta_location_is_no_url(bank, lake):
             write_deltalake("s3://lake/risk/" + name, make_rows(0, end), **options)""")
     assert "2 rows" in bank.add_snapshot("run#2")
     assert "3 rows" in bank.add_snapshot("run?3")
+    assert "would decode the %" in bank.add_snapshot("run%232", expected_exit_code=1)
 
 
 def test_delta_table_with_an_empty_commit_or_a_binary_partition_is_refused(bank, lake):

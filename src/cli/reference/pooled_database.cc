@@ -10,18 +10,23 @@
 #include "common/error.h"
 #include "common/reference/defined_aggregates.h"
 #include "common/system_memory.h"
+#include "local/ingest/csv/csv_delivery.h"
 #include "local/ingest/source_reader.h"
 
 namespace tercet::reference {
 namespace {
 
-void LoadFile(TaskDatabase& database, const TableDefinition& table, const std::string& path,
-              const CsvFormat& csv_format) {
-  const SourceFile file = InspectSourceFile(table, path, csv_format);
-  ReportReadErrors(path, [&] {
-    database.GetConnection().Execute(fmt::format("INSERT INTO main.{} FROM {}", QuoteIdentifier(table.name),
-                                                 FormatSourceRows(database, table, file)));
-  });
+void LoadFiles(TaskDatabase& database, const TableDefinition& table, const TablePartFiles& part) {
+  std::vector<SourceFile> files;
+  files.reserve(part.files.size());
+  for (const std::string& path : part.files) files.push_back(InspectSourceFile(table, path, part.csv_format));
+  CheckSharedSpellings(table, files);
+  for (size_t index = 0; index < files.size(); ++index) {
+    ReportReadErrors(part.files[index], [&] {
+      database.GetConnection().Execute(fmt::format("INSERT INTO main.{} FROM {}", QuoteIdentifier(table.name),
+                                                   FormatSourceRows(database, table, files[index])));
+    });
+  }
 }
 
 // No optimizer changes an expression. The first three turn a filtered cross product into a join.
@@ -59,10 +64,8 @@ PooledDatabase::PooledDatabase(const Federation& federation, const std::filesyst
     connection.Execute(fmt::format("CREATE VIEW public.{0} AS FROM main.{0}", QuoteIdentifier(name)));
   }
   for (const bool is_public : {true, false}) {
-    for (const TablePartFiles& part : ListDataDirectory(federation, data_directory, is_public)) {
-      for (const std::string& path : part.files)
-        LoadFile(database_, federation.tables.at(part.table), path, part.csv_format);
-    }
+    for (const TablePartFiles& part : ListDataDirectory(federation, data_directory, is_public))
+      LoadFiles(database_, federation.tables.at(part.table), part);
   }
   database_.RunFileChecks();
   connection.Execute(FormatElementaryGuardMacros());

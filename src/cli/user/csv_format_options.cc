@@ -1,11 +1,29 @@
 #include "cli/user/csv_format_options.h"
 
+#include <fmt/format.h>
+
+#include "common/error.h"
+
 namespace tercet {
 
-CsvFormat CsvFormatOptions::ResolveFormat(const std::vector<std::filesystem::path>& directories,
+CsvFormat CsvFormatOptions::ResolveFormat(const std::vector<std::string>& csv_directories,
+                                          const std::filesystem::path& config_directory,
                                           const std::string& table) const {
-  return ApplyCsvSettings(
-      format_path.empty() ? FindDeclaredFormat(directories, table) : ReadFormatFile(format_path), settings);
+  if (!format_path.empty()) return ApplyCsvSettings(ReadFormatFile(format_path), settings);
+  const auto resolve_directory = [&](const std::filesystem::path& directory) {
+    return ApplyCsvSettings(FindDeclaredFormat({directory, config_directory}, table), settings);
+  };
+  if (csv_directories.empty()) return resolve_directory(config_directory);
+  const CsvFormat format = resolve_directory(csv_directories[0]);
+  for (const std::string& directory : csv_directories) {
+    if (resolve_directory(directory) == format) continue;
+    throw UserError(
+        fmt::format("{} and {} declare different formats for table {}, whose files must share one; give both "
+                    "the same {}.format.toml, "
+                    "or add one directory's files with --append",
+                    csv_directories[0], directory, table, table));
+  }
+  return format;
 }
 
 void AddCsvFormatOptions(CLI::App& command, CsvFormatOptions& options) {

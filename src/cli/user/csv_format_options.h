@@ -9,9 +9,10 @@
 namespace tercet {
 
 struct CsvFormatOptions {
-  // `settings` on top of the file `format_path`, or else of the table's file in one of `directories`.
-  CsvFormat ResolveFormat(const std::vector<std::filesystem::path>& directories,
-                          const std::string& table) const;
+  // `settings` on top of the file `format_path`, or else of the table's file in each of `csv_directories`, or
+  // in `config_directory` for one that has none. Throws UserError if the results differ.
+  CsvFormat ResolveFormat(const std::vector<std::string>& csv_directories,
+                          const std::filesystem::path& config_directory, const std::string& table) const;
 
   CsvSettings settings;
   std::filesystem::path format_path;

@@ -140,16 +140,13 @@ std::vector<AddSnapshotRequest> MakeAddRequests(const AddOptions& options, const
         }))
       throw UserError(fmt::format("--replace {} names no DATE column of an added table", assignment));
   }
-  std::vector<std::filesystem::path> format_directories;
-  if (!is_on_workers)
-    format_directories.assign(options.table_directories.begin(), options.table_directories.end());
-  format_directories.push_back(options.client.GetConfigPath().parent_path());
   std::vector<AddSnapshotRequest> requests;
   for (const TableFiles& entry : tables) {
     const TableDefinition& table = get_table(entry.table);
     AddSnapshotRequest& request = requests.emplace_back(options.request);
     request.table = table.name;
-    request.csv_format = options.csv.ResolveFormat(format_directories, table.name);
+    request.csv_format = options.csv.ResolveFormat(entry.csv_directories,
+                                                   options.client.GetConfigPath().parent_path(), table.name);
     request.covers_all_tables = !options.table_directories.empty();
     (is_on_workers ? request.worker_patterns : request.files) = entry.files;
     for (const std::string& name : options.appended_tables)

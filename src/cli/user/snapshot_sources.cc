@@ -24,18 +24,21 @@ namespace {
 // Throws UserError wherever the table's files may be present, and would be omitted.
 bool HasTableDirectory(const fs::path& directory, const std::string& table) {
   std::error_code error;
+  bool has_directory = false;
   std::optional<fs::path> similar_path;
   for (fs::directory_iterator entry(directory, error); !error && entry != fs::directory_iterator();
        entry.increment(error)) {
     const std::string name = entry->path().filename();
-    if (name == table && fs::is_directory(entry->path(), error)) return true;
+    const bool is_table_directory = name == table && fs::is_directory(entry->path(), error);
     if (error) FailSourceRead(entry->path(), error);
-    if (ConvertToLowerCase(name.substr(0, name.find('.'))) == ConvertToLowerCase(table) &&
+    has_directory |= is_table_directory;
+    if (!is_table_directory &&
+        ConvertToLowerCase(name.substr(0, name.find('.'))) == ConvertToLowerCase(table) &&
         (name.size() == table.size() || IsCsvFile(name) || name.ends_with(".parquet")))
       similar_path = entry->path();
   }
   if (error) FailSourceRead(directory, error);
-  if (!similar_path) return false;
+  if (!similar_path) return has_directory;
   throw UserError(fmt::format("{} is not read as table {}; move its files into the subdirectory {}",
                               similar_path->string(), table, (directory / table).string()));
 }
@@ -58,19 +61,22 @@ std::vector<TableFiles> FindTableFiles(const Federation& federation, const std::
     if (table.is_public ? table.publisher != organization
                         : std::ranges::count(table.owners, organization) == 0)
       continue;
-    std::vector<std::string> paths;
+    TableFiles entry{name};
     for (const std::string& directory : directories) {
       if (!is_on_workers && !HasTableDirectory(directory, name)) continue;
-      paths.push_back(fs::path(directory) / name);
+      const std::string path = fs::path(directory) / name;
+      const std::vector<std::string> files = is_on_workers ? std::vector{path} : ExpandDirectories({path});
+      if (!is_on_workers && std::ranges::any_of(files, IsCsvFile)) entry.csv_directories.push_back(directory);
+      std::ranges::copy(files, std::back_inserter(entry.files));
       unused_directories.erase(directory);
     }
-    if (paths.empty()) {
+    if (entry.files.empty()) {
       throw UserError(
           fmt::format("{} supplies table {}, but there is no subdirectory {} in {}; add it, or add the "
                       "tables one by one",
                       organization, name, name, fmt::join(directories, " or ")));
     }
-    tables.push_back({name, is_on_workers ? paths : ExpandDirectories(paths)});
+    tables.push_back(std::move(entry));
   }
   if (!tables.empty() && !unused_directories.empty()) {
     throw UserError(fmt::format("the directory {} has no subdirectory for a table of {}",

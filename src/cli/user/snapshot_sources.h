@@ -15,6 +15,7 @@ std::vector<std::string> ExpandDirectories(const std::vector<std::string>& paths
 struct TableFiles {
   std::string table;
   std::vector<std::string> files;
+  std::vector<std::string> csv_directories;  // those of --all that have one of its CSV files
 };
 
 // The files DIRECTORY/TABLE/* of each table that `organization` owns or publishes, or if `is_on_workers`,

@@ -33,6 +33,7 @@ std::string GetCanonicalPattern(const SqlType& type) {
   }
   if (IsFloatingPoint(type)) return R"([+-]?(\d*(\.\d*)?([eE][+-]?\d+)?|(?i:inf|infinity|nan)))";
   if (IsNumberType(type)) return fmt::format(R"([+-]?\d*(\.\d{{0,{}}}0*)?)", type.scale);
+  if (type.name == "BIGNUM") return R"([+-]?\d+)";
   if (type.name == "INTERVAL") return R"(([^.]|\.\d{0,6}0*(\D|$))*)";
   if (!kFractionDigits.contains(type.name)) return "(?s).*";
   const std::string time =

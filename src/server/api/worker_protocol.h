@@ -22,7 +22,8 @@ constexpr MessageType MakeWorkerMessageType(std::string_view name) {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CsvDialect, separator, quote, escape)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CsvPosition, row_index, byte_offset, line_number)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CsvLayout, dialect, field_count, surplus_field_count, column_fields,
-                                   partition_texts, spellings, positions)
+                                   partition_texts, spellings, positions, conventions,
+                                   may_have_decimal_commas, assumes_decimal_point)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceFile, path, row_count, uncompressed_byte_count, clusterable_keys,
                                    csv_format, csv_layout, version, content_hash, file_hash, partition_values,
                                    unique_ranges, worker, date_ranges)

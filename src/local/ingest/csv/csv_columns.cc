@@ -24,8 +24,10 @@ CsvColumns::CsvColumns(const TableDefinition& table, const CsvFormat& format, co
                      .parser = ValueParser(definition.type, format)};
     if (layout.column_fields.contains(index)) {
       column.field = layout.column_fields.at(index);
-      may_all_be_null_ &=
-          definition.is_nullable && !(table.owner_column && table.owner_column->column == index);
+      const bool is_owner = table.owner_column && table.owner_column->column == index;
+      // A declared exporter may write the empty string as it writes NULL.
+      const bool may_be_empty_text = column.is_string && (format.null_text || !format.escape.empty());
+      may_all_be_null_ &= (definition.is_nullable || may_be_empty_text) && !is_owner;
       may_all_be_blank_ &= definition.is_nullable || column.is_string;
     } else if (layout.partition_texts.contains(index)) {
       const std::string_view text = layout.partition_texts.at(index);
@@ -54,9 +56,9 @@ bool CsvColumns::IsRow(const CsvRecord& record) const {
     const bool is_declared = !format_.empty_rows.empty() || HasSequences(layout_);
     if (format_.empty_rows == "skip" || (!is_declared && !may_all_be_null_)) return false;
     if (!is_declared) {
-      throw CsvError(
-          record.line_number, ": the empty row is ambiguous, because every column may be NULL",
-          {{"it is no row", {{"empty-rows", "skip"}}}, {"it is a row of NULLs", {{"empty-rows", "keep"}}}});
+      throw CsvError(record.line_number,
+                     ": the empty row is ambiguous, because every column may be NULL or an empty text",
+                     {{"it is no row", {{"empty-rows", "skip"}}}, {"it is a row", {{"empty-rows", "keep"}}}});
     }
   }
   if (fields.size() != field_count || !std::ranges::all_of(fields.subspan(layout_.field_count), IsBlankField))

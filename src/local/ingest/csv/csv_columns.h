@@ -63,7 +63,7 @@ class CsvColumns {
   const CsvLayout& layout_;
   std::vector<CsvColumn> columns_;
   bool has_special_texts_;       // a text without spaces may stand for NULL or for another text
-  bool may_all_be_null_ = true;  // the columns that have a field
+  bool may_all_be_null_ = true;  // or an empty text, in the columns that have a field
   bool may_all_be_blank_ = true;
 };
 

@@ -43,19 +43,29 @@ std::string RemoveDigits(std::string& text, size_t index) {
   return digits;
 }
 
+// The index of the first specifier's letter that is one of `letters`, with or without the flag `-`.
+size_t FindSpecifier(std::string_view format, std::string_view letters) {
+  for (size_t index = format.find('%'); index < format.size(); index = format.find('%', index)) {
+    index = format.find_first_not_of('-', index + 1);
+    if (index < format.size() && letters.find(format[index]) != std::string_view::npos) return index;
+  }
+  return std::string_view::npos;
+}
+
 [[gnu::noinline]] bool ParseFields(std::string text, std::string format, std::tm& time,
                                    std::string& fraction) {
-  if (const size_t index = std::min({format.find("%f"), format.find("%g"), format.find("%n")});
-      index < format.size()) {
-    if (const size_t size = ParsePrefix(text, format.substr(0, index), time))
+  if (const size_t index = FindSpecifier(format, "T"); index < format.size())
+    format.replace(index, 1, "H:%M:%S");
+  // Only %I heeds %p, and it reads 12 as 0 without it.
+  if (const size_t index = FindSpecifier(format, "HI"); index < format.size())
+    format[index] = FindSpecifier(format, "p") < format.size() ? 'I' : 'H';
+  if (const size_t index = FindSpecifier(format, "fgn"); index < format.size()) {
+    const size_t start = format.rfind('%', index);
+    if (const size_t size = ParsePrefix(text, format.substr(0, start), time))
       fraction = RemoveDigits(text, size);
-    format.erase(index, 2);
+    format.erase(start, index + 1 - start);
   }
-  const size_t time_index = std::min({format.find("%H"), format.find("%I"), format.find("%T")});
-  if (const size_t index = format.find(format.find("%p") < format.size() ? "%H" : "%I");
-      index < format.size())
-    format[index + 1] =
-        format[index + 1] == 'H' ? 'I' : 'H';  // only %I heeds %p, and reads 12 as 0 without it
+  const size_t time_index = FindSpecifier(format, "HI");
   size_t size = ParsePrefix(text, format, time);
   if (size == 0 && time_index < format.size() && format.find_last_of("YymdjbBh") < time_index)
     size = ParsePrefix(text, format.erase(format.find_last_of("YymdjbBh") + 1), time);
@@ -99,6 +109,9 @@ bool ParseIsoFields(std::string_view text, std::tm& time, std::string& fraction)
 void ValidateDateFormat(std::string_view option, const std::string& format, bool needs_year) {
   static const std::regex kFormat(R"((?:[^%]|%-?([YymdjbBhaAHIMSpTfgn])(?!.{0,64}%-?\1)){0,64})");
   const bool has_year = format.find("%Y") != format.find("%y");
+  const size_t hour_index = FindSpecifier(format, "HIT");
+  if (hour_index < format.size() && FindSpecifier(format.substr(hour_index), "HIT") != std::string::npos)
+    throw UserError(fmt::format("{} '{}' has more than one specifier of the hour", option, format));
   if (format.empty() || (has_year == needs_year && std::regex_match(format, kFormat))) return;
   throw UserError(fmt::format("{} '{}' needs {} year, and only distinct specifiers of YymdjbBhaAHIMSpTfgn",
                               option, format, needs_year ? "a" : "no"));

@@ -31,25 +31,8 @@ constexpr std::string_view kTrailer =
     R"(\W*(trailer|trlr?|tlr|footer|eof|end of \w+)([\W\d_]|$)))";
 // The row count {0} after a record type, which may be {1}, or at the start of a sentence.
 constexpr std::string_view kCountRecord = R"(^((T|Z|(?i:count)|{1})\n(.*\n)*0*({0})|({0}) \pL+ [\pL ]+\.)\n)";
-constexpr double kMaxRelativeRoundingError = 0.02;
 
-// How a number compares with the sum of those above it, in ascending order of the evidence for a total.
-enum SumMatch { kNone, kRounded, kManyDigits, kManySummands };
-
-// `number` and `exact_sum`, which has `count` non-zero summands, are in the unit of GetSummand.
-SumMatch CompareSum(__int128 number, __int128 exact_sum, double count, const SqlType& type) {
-  const double magnitude = std::abs(static_cast<double>(exact_sum));
-  const double error = std::abs(static_cast<double>(number) - static_cast<double>(exact_sum));
-  double unit = 1;  // of the last non-zero decimal digit
-  for (int scale = type == kDoubleType ? 6 : type.scale; scale > 0 && number % 10 == 0; --scale, number /= 10)
-    unit *= 10;
-  // Few or small numbers often add up by chance, as 1 + 2 = 3 does.
-  const bool is_exact = error <= 1e-12 * magnitude + (type == kDoubleType ? std::sqrt(count) : 0);
-  if (is_exact && count >= 3 && magnitude >= 10 * unit) return kManySummands;
-  if (is_exact && count >= 2 && magnitude >= 1000 * unit && number % 10 != 0) return kManyDigits;
-  const double max_error = std::min(unit * (count + 1) / 2, kMaxRelativeRoundingError * magnitude);
-  return error <= max_error ? kRounded : kNone;
-}
+using enum SumMatch;
 
 // Whether a row like those with `values` has the count or mean `number` only by a rare coincidence: they span
 // 1,000 possible values, or `number` is an outlier among them.
@@ -82,6 +65,17 @@ std::string MakeLinePattern(std::string_view line, const std::string& separator)
   return pattern + "$";
 }
 
+// `decimal_separator` settles a text such as 1.500. If it is empty, such a text has a separator of thousands.
+std::optional<__int128> ParseControlValue(std::string_view text, const SqlType& type,
+                                          std::string_view decimal_separator) {
+  const ValueParser parser(type, {});
+  const bool prefers_comma =
+      decimal_separator.empty() ? text.find('.') != std::string_view::npos : decimal_separator == ",";
+  ParsedValue parsed = parser.ParseValue(text, prefers_comma ? 1 : 0);
+  if (parsed.fit == ParsedValue::Fit::kMismatch) parsed = parser.ParseValue(text, prefers_comma ? 0 : 1);
+  return parsed.fit == ParsedValue::Fit::kExact ? std::optional(parsed.value) : std::nullopt;
+}
+
 class FooterChecker {
  public:
   FooterChecker(TaskDatabase& database, const CsvColumns& columns, CsvProfile profile)
@@ -91,7 +85,7 @@ class FooterChecker {
     for (const auto* lines : {&header.title_lines, &header.subheader_lines, &footer})
       skipped_lines_.insert(skipped_lines_.end(), lines->begin(), lines->end());
     const uint64_t count = profile_.row_count + format_.control_count_offset.value_or(0);
-    if (!format_.control_count.empty()) CheckControlValue("count", format_.control_count, count, 0);
+    if (!format_.control_count.empty()) CheckControlValue("count", format_.control_count, count, 0, "");
     if (!format_.control_total.empty()) CheckControlTotal();
     suggested_pattern_ = MakeSkippedLinePattern(header, footer, columns_.GetLayout().dialect.separator);
     for (const CsvExcerpt& line : header.subheader_lines) {
@@ -160,8 +154,9 @@ class FooterChecker {
       return !ExtractMatch(text, fmt::format(fmt::runtime(pattern), kBoundary, kTotalWord, kStatisticWord))
                   .empty();
     };
-    const bool has_word = has_match("(?im)(^|{0}){1}($|{0})|^all ");
-    const bool has_label = has_word && has_match("(?im)^{0}*{1}{0}*$");
+    // ALL is a currency.
+    const bool has_word = has_match("(?im)(^|{0}){1}($|{0})|^all |(?-i:^[Aa]ll$)");
+    const bool has_label = has_word && has_match("(?im)^{0}*({1}|(?-i:All)){0}*$");
     std::set<SumMatch> matches;
     const bool has_statistic_word = has_match("(?im)^{0}*{2}($|{0})");
     bool has_count_or_mean = false;
@@ -170,7 +165,7 @@ class FooterChecker {
     size_t other_count = 0;  // of the numbers that are no statistic, sum or constant
     for (size_t index = 0; index < profile_.columns.size(); ++index) {
       const CsvColumn& column = columns_.GetColumns()[index];
-      const SqlType& type = column.definition.type;
+      const SqlType& type = column.parser.GetType();
       if (!IsNumberType(type) || column.field.value_or(SIZE_MAX) >= record.fields.size()) continue;
       const std::string_view value = columns_.GetText(record.fields, column).value_or("");
       ParsedValue parsed = column.parser.ParseValue(value, layout.spellings[index]);
@@ -178,14 +173,14 @@ class FooterChecker {
       if (parsed.fit != ParsedValue::Fit::kExact)
         parsed = column.parser.ParseValue(value, column.parser.GetSpellingCount() - 1);
       if (parsed.fit != ParsedValue::Fit::kExact) continue;
-      SpellingProfile& spelling = profile_.columns[index].spellings[layout.spellings[index]];
+      SumProfile& numbers = profile_.columns[index].spellings[layout.spellings[index]].numbers;
       const __int128 number = GetSummand(parsed, type);
-      const auto sum = static_cast<__int128>(spelling.sum -= is_row ? number : 0);
-      const uint64_t count = profile_.columns[index].nonzero_count -= is_row && parsed.value != 0 ? 1 : 0;
+      const auto sum = static_cast<__int128>(numbers.sum.value -= is_row ? number : 0);
+      const uint64_t count = numbers.sum.nonzero_count -= is_row && number != 0 ? 1 : 0;
       const SumMatch match = CompareSum(number, sum, static_cast<double>(count), type);
       matches.insert(has_word || !is_row || count >= (is_last ? 1 : 2) ? match : kNone);
       const std::vector<__int128> values = ListLastSummands(index);
-      const auto [min, negated_max] = spelling.minima;
+      const auto [min, negated_max] = numbers.minima;
       if (min.first == -negated_max.first || values.empty()) continue;
       bool has_statistic = (number == min.first && min.second < line.line_number) ||
                            (number == -negated_max.first && negated_max.second < line.line_number);
@@ -217,7 +212,9 @@ class FooterChecker {
     const bool may_be_trailer =
         !ExtractMatch(text, kTrailer).empty() || (is_last && IsCountRecord(line, text));
     const bool is_short = record.fields.size() < layout.field_count;
-    const bool is_labeled_sum = match != kNone && has_only_sums && (is_complete || !is_short);
+    // A trailer is also a vehicle, whose number may repeat that of the only other row.
+    const SumMatch min_labeled_match = has_match("(?im)^trailer$") ? kManyDigits : kRounded;
+    const bool is_labeled_sum = match >= min_labeled_match && has_only_sums && (is_complete || !is_short);
     const bool is_no_row =
         !columns_.MayBeRow(record.fields) &&
         (is_labeled_sum ||
@@ -239,7 +236,7 @@ class FooterChecker {
       if (column.field >= record.fields.size()) continue;
       if (const auto text = columns_.GetText(record.fields, column))
         summands.push_back(GetSummand(column.parser.ParseValue(*text, columns_.GetLayout().spellings[index]),
-                                      column.definition.type));
+                                      column.parser.GetType()));
     }
     return summands;
   }
@@ -274,14 +271,24 @@ class FooterChecker {
     return !ExtractMatch(text, fmt::format(kCountRecord, counts, nines) + compact).empty();
   }
 
-  // An incomplete line, or one with a valid number or date, may be a truncated or invalid row.
+  // Whether `line` is neither a row, however invalid its values, nor the start of one.
+  bool CannotBeRow(const CsvExcerpt& line) const {
+    const CsvLayout& layout = columns_.GetLayout();
+    CsvRecord record = columns_.ParseLine(line);
+    if (record.fields.empty()) {
+      // An open quote or a final escape may continue on the next line.
+      if (std::ranges::count(line.text, layout.dialect.quote) % 2 == 1 || line.text.ends_with('\\'))
+        return false;
+      record = TryParseRecord({.separator = layout.dialect.separator, .quote = '\0'}, line.text);
+    }
+    return record.fields.size() < layout.field_count && columns_.CountValues(record.fields).valid_count == 0;
+  }
+
+  // An incomplete line may be a truncated row.
   void CheckSkippedLine(const CsvExcerpt& line, bool has_sign, bool is_complete = true) const {
     const std::string& pattern = format_.skipped_line_pattern;
-    const CsvRecord record = columns_.ParseLine(line);
     if ((pattern.empty() ? has_sign : !ExtractMatch(line.text, pattern).empty()) ||
-        control_line_numbers_.contains(line.line_number) ||
-        (is_complete && !columns_.MayBeRow(record.fields) &&
-         columns_.CountValues(record.fields).valid_count == 0))
+        control_line_numbers_.contains(line.line_number) || (is_complete && CannotBeRow(line)))
       return;
     const std::string cause = " is declared to be skipped, but may be a row of an incomplete file";
     if (!pattern.empty())
@@ -297,25 +304,29 @@ class FooterChecker {
       const ColumnDefinition& column = columns_.GetColumns()[index].definition;
       if (column.name != format_.control_total.substr(0, name_size) || !IsIntegerOrDecimal(column.type))
         continue;
-      const auto sum = profile_.columns[index].spellings[columns_.GetLayout().spellings[index]].sum;
-      return CheckControlValue("total", format_.control_total.substr(name_size + 1), sum, column.type.scale);
+      const size_t spelling = columns_.GetLayout().spellings[index];
+      std::string separator = format_.decimal_separator;
+      if (separator.empty() && column.type.scale >= 3) separator = spelling == 0 ? "." : ",";
+      return CheckControlValue("total", format_.control_total.substr(name_size + 1),
+                               profile_.columns[index].spellings[spelling].numbers.sum.value,
+                               column.type.scale, separator);
     }
     throw CsvError(0, "--control-total must be COLUMN=REGEX, with an integer or DECIMAL column of the table");
   }
 
   // The first group of `pattern`, in the last skipped line that has a match, must be `expected`.
-  void CheckControlValue(std::string_view name, const std::string& pattern, __int128 expected, int scale) {
+  void CheckControlValue(std::string_view name, const std::string& pattern, __int128 expected, int scale,
+                         std::string_view decimal_separator) {
     for (const CsvExcerpt& line : std::views::reverse(skipped_lines_)) {
       const std::string text = ExtractMatch(line.text, pattern, 1);
       if (text.empty()) continue;
       control_line_numbers_.insert(line.line_number);
       const SqlType type = MakeDecimalType(38, scale);
+      if (ParseControlValue(text, type, decimal_separator) == expected) return;
       // A mainframe omits the decimal separator.
-      for (const ValueParser& parser : {ValueParser(type, {}), ValueParser(kHugeintType, {})}) {
-        for (const size_t spelling : {0, 1}) {
-          if (parser.ParseValue(text, spelling) == ParsedValue{ParsedValue::Fit::kExact, expected}) return;
-        }
-      }
+      if (text.find_first_of(".,") == std::string::npos &&
+          ParseControlValue(text, kHugeintType, "") == expected)
+        return;
       throw CsvError(line.line_number, fmt::format(" has the control {} {}, but the rows give {}", name, text,
                                                    FormatExactNumber(expected, type)));
     }

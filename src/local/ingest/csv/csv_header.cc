@@ -22,6 +22,16 @@ std::vector<std::string> NormalizeNames(const CsvRecord& record) {
   return names;
 }
 
+// The separator that Excel's first line `sep=;` names. Empty for another line.
+std::string GetNamedSeparator(std::string_view line) {
+  if (line.size() > 2 && line.starts_with('"') && line.ends_with('"')) line = line.substr(1, line.size() - 2);
+  return line.starts_with("sep=") && line.size() == 5 ? std::string(line.substr(4)) : "";
+}
+
+size_t CountFilledFields(const CsvRecord& record) {
+  return record.fields.size() - std::ranges::count_if(record.fields, IsBlankField);
+}
+
 class HeaderReader {
  public:
   HeaderReader(const TableDefinition& table, SourceFile& file, std::string_view& text, uint64_t& line_number)
@@ -36,6 +46,15 @@ class HeaderReader {
         line_number_(line_number) {}
 
   CsvHeader ReadHeader() {
+    std::string_view rest = text_;
+    if (const std::string separator = GetNamedSeparator(RemoveLine(rest));
+        !separator.empty() && line_number_ == 1) {
+      if (format_.separator.empty() && format_.has_no_header) separators_ = {separator};
+      if (format_.separator.empty() && std::ranges::count(separators_, separator) == 0)
+        separators_.push_back(separator);
+      text_ = rest;
+      ++line_number_;
+    }
     while (line_number_ <= format_.title_line_count.value_or(0) && !text_.empty())
       SkipLine(format_.has_no_header ? header_.subheader_lines : header_.title_lines);
     const size_t declared_line_count = header_.title_lines.size();
@@ -105,6 +124,14 @@ class HeaderReader {
     return file_.partition_values.contains(ConvertToLowerCase(column.name));
   }
 
+  // For a file of one field, which shows no separator. It must be none that the values may have unquoted.
+  std::string GetDefaultSeparator() const {
+    if (separators_.size() == 1) return separators_[0];
+    if (layout_.dialect.quote == '\0' || layout_.dialect.escape == CsvDialect::Escape::kSequences)
+      return "\t";
+    return format_.decimal_separator == "," ? ";" : ",";
+  }
+
   // Every record must have the table's fields, so only the separator that fits the most can be valid.
   void AssumeSchemaOrder() {
     std::vector<std::string> names;
@@ -113,9 +140,9 @@ class HeaderReader {
     }
     SetFieldNames(names);
     std::vector<CsvReading> readings;
-    std::pair<size_t, size_t> best_counts;  // of the fitting records, and of their quoted fields
-    layout_.dialect.separator =
-        separators_[separators_.size() > 1 && format_.decimal_separator == "," ? 1 : 0];
+    std::pair<size_t, size_t> best_counts;  // of the fitting records, and of the further signs
+    layout_.dialect.separator = GetDefaultSeparator();
+    const bool has_sequences = layout_.dialect.escape == CsvDialect::Escape::kSequences;
     for (const std::string& separator : separators_) {
       std::pair<size_t, size_t> counts;
       for (const CsvRecord& record : SampleRecords(separator)) {
@@ -123,8 +150,10 @@ class HeaderReader {
             !std::ranges::all_of(std::span(record.fields).subspan(names.size()), IsBlankField))
           break;
         ++counts.first;
-        counts.second += std::ranges::count_if(record.fields, &CsvField::is_quoted);
+        if (!has_sequences) counts.second += std::ranges::count_if(record.fields, &CsvField::is_quoted);
       }
+      // A text export escapes each tab of a value, so the others are separators.
+      if (has_sequences && separator == "\t") counts.second = 1;
       if (names.size() == 1 || counts.first == 0 || counts < best_counts) continue;
       if (counts > best_counts || layout_.dialect.separator == format_.decimal_separator) readings.clear();
       best_counts = counts;
@@ -165,6 +194,7 @@ class HeaderReader {
       throw CsvSyntaxError(0, cause + "; add a header, or see --separator and --title-lines",
                            {{"the fields are the table's columns in order", {{"no-header", "true"}}}});
     }
+    if (best_counts.second == 1) layout_.dialect.separator = GetDefaultSeparator();
     while (line_number_ < header_line_number) SkipLine(header_.title_lines);
     CsvParser parser(layout_.dialect, line_number_);
     const CsvRecord& record = parser.ParseRecord(text_);
@@ -185,33 +215,62 @@ class HeaderReader {
     };
     const CsvColumns columns(table_, format_, layout_);
     for (size_t index = 0; index < lines.size(); ++index) {
-      if (lines[index].text.starts_with("sep=")) continue;  // Excel's name of the separator
-      std::string text;                                     // a record may have several lines
+      std::string text;  // a record may have several lines
       for (const CsvExcerpt& line : lines.subspan(index)) text.append(line.text).push_back('\n');
       for (const std::string& separator : separators_) {
         if (IsEarlierHeader(lines.subspan(index), separator))
           fail_line(index, " starts the first of two parts with different headers, unless it is a title");
+        if (StartsTable(lines.subspan(index), separator))
+          fail_line(index,
+                    " starts a table above the header; add it as a file of its own, unless it is a title");
       }
       const CsvRecord record = TryParse(text, layout_.dialect.separator);
       if (std::ranges::all_of(record.fields, IsBlankField)) continue;
       const auto [valid_count, invalid_count] = columns.CountValues(record.fields);
-      if (valid_count >= invalid_count + (record.fields.size() < layout_.field_count ? 2 : 0))
+      const bool is_short = record.fields.size() < layout_.field_count;
+      if (valid_count >= invalid_count + (is_short ? 2 : 0) ||
+          (valid_count > 0 && invalid_count == 0 && CountFilledFields(record) >= 3))
         fail_line(index, " looks like a row, but is above the header; move it, unless it is a title");
     }
   }
 
-  // Whether at least half of the fields of the first of `lines` name columns, and another line fits them.
+  // Whether two or half of the fields of the first of `lines` are the header's, and another line fits them.
   bool IsEarlierHeader(std::span<const CsvExcerpt> lines, const std::string& separator) const {
     const std::vector<std::string> names = NormalizeNames(TryParse(lines[0].text, separator));
     const CsvLayout layout{.field_count = names.size(), .column_fields = MatchColumns(names)};
-    const size_t match_count = layout.column_fields.size();
-    if (match_count == 0 || 2 * match_count + std::ranges::count(names, "") < names.size()) return false;
+    const size_t match_count = std::ranges::count_if(names, [&](const std::string& name) {
+      return !name.empty() && std::ranges::count(header_.field_names, name) > 0;
+    });
+    if (match_count == 0 || (match_count == 1 && 2 + std::ranges::count(names, "") < std::ssize(names)))
+      return false;
     const CsvColumns columns(table_, format_, layout);
     return std::ranges::any_of(lines.subspan(1), [&](const CsvExcerpt& line) {
       const CsvRecord row = TryParse(line.text, separator);
-      return row.fields.size() == names.size() && !std::ranges::all_of(row.fields, IsBlankField) &&
-             (match_count > 1 || columns.MayBeRow(row.fields));
+      if (match_count == 1) return CountFilledFields(row) > 0 && columns.MayBeRow(row.fields);
+      return CountFilledFields(row) > 0 && row.fields.size() >= names.size();
     });
+  }
+
+  // Whether the first of `lines` are too regular for a title, whatever their columns: three have equally many
+  // fields and at least three values, or five have a number in the same field.
+  bool StartsTable(std::span<const CsvExcerpt> lines, const std::string& separator) const {
+    const size_t field_count = TryParse(lines[0].text, separator).fields.size();
+    size_t filled_line_count = 0;
+    std::vector<size_t> number_counts(field_count);
+    for (const CsvExcerpt& line : lines) {
+      const CsvRecord record = TryParse(line.text, separator);
+      if (record.fields.size() != field_count) break;
+      if (CountFilledFields(record) >= 3 && ++filled_line_count == 3) return true;
+      for (size_t index = 0; index < field_count; ++index) {
+        const std::string_view text = record.fields[index].text;
+        const bool is_number = !text.empty() &&
+                               text.find_first_not_of("0123456789.,-/") == std::string_view::npos &&
+                               text.find_first_of("0123456789") != std::string_view::npos;
+        number_counts[index] = is_number ? number_counts[index] + 1 : 0;
+        if (number_counts[index] == 5) return true;
+      }
+    }
+    return false;
   }
 
   // If a value contains an unquoted separator, the empty surplus field is the row's last value.
@@ -238,6 +297,10 @@ class HeaderReader {
   // Whether `record` may be a row once some adjacent fields are joined.
   bool MayHaveSplitValue(const CsvRecord& record) const {
     if (record.fields.size() > layout_.field_count + 1) return true;
+    // Nothing shows that a file of one text has a separator at all.
+    if (layout_.field_count == 1 && format_.separator.empty() && !record.fields[0].is_quoted &&
+        table_.columns[layout_.column_fields.begin()->first].type == kVarcharType)
+      return true;
     const CsvColumns columns(table_, format_, layout_);
     for (size_t index = 0; index + 1 < layout_.field_count; ++index) {
       std::vector<CsvField> fields = record.fields;
@@ -255,7 +318,7 @@ class HeaderReader {
   const SourceFile& file_;
   const CsvFormat& format_;
   CsvLayout& layout_;
-  const std::vector<std::string> separators_;
+  std::vector<std::string> separators_;
   const size_t min_text_size_;  // a record that starts later may be incomplete
   std::string_view& text_;
   uint64_t& line_number_;

@@ -37,6 +37,12 @@ std::vector<CsvExcerpt> RemoveLastLines(std::string_view& text, uint64_t line_nu
   return lines;
 }
 
+bool EndsWithEscapedLineBreak(std::string_view text) {
+  if (text.ends_with('\n')) text.remove_suffix(1);
+  if (text.ends_with('\r')) text.remove_suffix(1);
+  return (text.size() - (text.find_last_not_of('\\') + 1)) % 2 == 1;
+}
+
 class CsvInspector {
  public:
   CsvInspector(TaskDatabase& database, const TableDefinition& table, size_t thread_count, SourceFile& file)
@@ -159,13 +165,17 @@ class CsvInspector {
     if (footer.size() < footer_line_count)
       throw CsvError(0, "the file lacks a line that --footer-lines or --total-row skip declares");
     for (const CsvExcerpt& line : footer) CheckCharacters(line.text, line.line_number, format_);
+    if (!footer.empty() && layout_.dialect.escape == CsvDialect::Escape::kSequences &&
+        EndsWithEscapedLineBreak(text))
+      throw CsvError(footer[0].line_number, " is declared to be skipped, but continues the row above it");
     try {
       ProfileRecords(text, 0);
-      layout_.spellings = profile_->ChooseSpellings(*columns_);
+      profile_->ChooseSpellings(*columns_, layout_);
       const bool is_complete = all_text.ends_with('\n') || all_text.ends_with('\r');
       profile_->feature_logs.push_back(
           CheckFooter(database_, *columns_, *profile_, header_, footer, is_complete));
       CheckSigns(format_, profile_->feature_logs);
+      profile_->CheckTotalRows(*columns_);
     } catch (CsvError& error) {
       const std::vector<CsvExcerpt> last_lines =
           RemoveLastLines(all_text, line_number, kLastRowCount, layout_.dialect.separator);

@@ -26,6 +26,10 @@ struct CsvLayout {
   std::map<size_t, std::string> partition_texts;
   std::vector<size_t> spellings;       // by column, for ValueParser
   std::vector<CsvPosition> positions;  // ascending, from the first row on
+  // For CheckSharedSpellings. By column, the ValueParser::GetConvention that its values have settled.
+  std::map<size_t, std::string> conventions;
+  bool may_have_decimal_commas = false;
+  bool assumes_decimal_point = false;  // in a number that could also have a separator of thousands
 };
 
 }  // namespace tercet

@@ -18,7 +18,8 @@ void KeepFirst(CsvExcerpt& first, uint64_t line_number, std::string_view text) {
 }
 
 // Returns whether some spelling still fits.
-bool AddValue(ColumnProfile& profile, const CsvColumn& column, std::string_view text, uint64_t line_number) {
+bool AddValue(ColumnProfile& profile, const CsvColumn& column, std::string_view text, uint64_t line_number,
+              bool is_marked) {
   const uint32_t candidates = profile.fitting_spellings;
   // Both spellings of a number read digits alike.
   const bool needs_one_parse = profile.spellings.size() == 2 && candidates == 0b11 &&
@@ -35,17 +36,29 @@ bool AddValue(ColumnProfile& profile, const CsvColumn& column, std::string_view 
       continue;
     }
     if (parsed.fit == kInexact) KeepFirst(spelling.first_inexact_value, line_number, text);
-    const __int128 summand = GetSummand(parsed, column.definition.type);
-    spelling.sum += summand;
-    spelling.minima = {std::min(spelling.minima[0], {summand, line_number}),
-                       std::min(spelling.minima[1], {-summand, line_number})};
+    const SqlType& type = column.parser.GetType();
+    if (IsNumberType(type)) spelling.numbers.AddNumber(GetSummand(parsed, type), line_number, is_marked);
     if (first_value.fit == kMismatch) first_value = parsed;
     if (parsed == first_value) continue;
     profile.has_conflict_with_comma |= text.find(',') != std::string_view::npos;
     KeepFirst(profile.first_conflict, line_number, text);
   }
-  profile.nonzero_count += first_value.value != 0 ? 1 : 0;
   return profile.fitting_spellings != 0;
+}
+
+// A name may end like the label of a group, so that row must also lack a value or follow one of the group.
+bool HasSubtotalLabel(const CsvRecord& record, std::string_view text, std::string_view previous_row) {
+  const std::string_view group = GetSubtotalGroup(text);
+  return IsSubtotalLabel(text) || (!group.empty() && (previous_row.find(group) != std::string_view::npos ||
+                                                      std::ranges::any_of(record.fields, IsBlankField)));
+}
+
+// Whether `text` is a number only with a decimal comma.
+bool HasDecimalComma(std::string_view text) {
+  static const ValueParser kParser(kDoubleType, {});
+  if (text.find(',') == std::string_view::npos) return false;
+  text = TrimSpaces(text);
+  return kParser.ParseValue(text, 1).fit == kExact && kParser.ParseValue(text, 0).fit == kMismatch;
 }
 
 // The parts of a concatenated file start with a header, in any order of the columns, or a byte-order mark.
@@ -67,6 +80,12 @@ void CheckConcatenation(const CsvColumns& columns, const CsvHeader& header, cons
     throw CsvError(record.line_number, " repeats the column names; remove it, or omit any --no-header");
   if (first.text == "HDR" && columns.GetFormat().title_line_count > 0U)
     throw CsvError(record.line_number, " is a second header record; add each part as a file of its own");
+  if ((record.text.starts_with(kEndOfFileMarker) || record.text.ends_with(kEndOfFileMarker)) &&
+      columns.GetFormat().escape.empty()) {
+    throw CsvError(record.line_number,
+                   " has the end-of-file marker Ctrl-Z; remove it, unless it belongs to a value",
+                   {{"it belongs to a value", {{"escape", "none"}}}});
+  }
   if (record.is_plain_ascii || !record.text.starts_with(kByteOrderMark) || first.is_quoted) return;
   for (const CsvColumn& column : columns.GetColumns()) {
     if (column.field == 0U && column.is_string)
@@ -88,11 +107,22 @@ CsvProfile::CsvProfile(const CsvColumns& csv_columns) : feature_logs(csv_columns
 void CsvProfile::AddRecords(const CsvColumns& csv_columns, const CsvHeader& header, CsvParser& parser,
                             std::string_view& text, size_t kept_byte_count) {
   std::array<std::pair<uint64_t, std::string_view>, kLastRowCount> recent_rows;  // by row index, cyclically
+  std::vector<bool> is_ignored(feature_logs.size(), true);
+  for (const auto& [column, field] : csv_columns.GetLayout().column_fields) is_ignored[field] = false;
   for (bool is_valid = true; is_valid && text.size() > kept_byte_count;) {
     const CsvRecord& record = parser.ParseRecord(text);
     if (!csv_columns.IsRow(record)) continue;
     CheckConcatenation(csv_columns, header, record);
+    const std::string_view previous_row = recent_rows[(row_count - 1) % kLastRowCount].second;
     recent_rows[row_count++ % kLastRowCount] = {record.line_number, record.text};
+    const bool is_marked = marked_rows.AddRow(csv_columns.GetFormat(), record);
+    for (size_t index = 0; index < feature_logs.size(); ++index) {
+      const std::string_view field_text = record.fields[index].text;
+      if (HasSubtotalLabel(record, field_text, previous_row))
+        feature_logs[index].AddFeatures(MakeFeatureSet(CsvFeature::kTotal), record.line_number, field_text);
+      if (is_ignored[index] && HasDecimalComma(field_text))
+        feature_logs[index].AddFeatures(MakeFeatureSet(CsvFeature::kDecimalComma), record.line_number, "");
+    }
     // Stray quotes also merge rows in a field that is no text of the table.
     for (size_t index = 0; parser.GetNextLineNumber() > record.line_number + 1 && index < feature_logs.size();
          ++index)
@@ -105,8 +135,8 @@ void CsvProfile::AddRecords(const CsvColumns& csv_columns, const CsvHeader& head
         feature_logs[*column.field].AddFeatures(ClassifyField(csv_columns, header, record, field),
                                                 record.line_number, field.text);
       } else if (const auto value = csv_columns.GetText(record.fields, column)) {
-        is_valid &=
-            columns[index].spellings.empty() || AddValue(columns[index], column, *value, record.line_number);
+        is_valid &= columns[index].spellings.empty() ||
+                    AddValue(columns[index], column, *value, record.line_number, is_marked);
       } else if (column.field) {
         constexpr FeatureSet kFeatures = MakeFeatureSet(CsvFeature::kNoIdentifier, CsvFeature::kNoTextExport);
         feature_logs[*column.field].AddFeatures(kFeatures, record.line_number, "");
@@ -125,6 +155,7 @@ void CsvProfile::AppendProfile(const CsvProfile& other, uint64_t line_offset) {
       first = {later.line_number + line_offset, later.text};
   };
   row_count += other.row_count;
+  marked_rows.AppendRows(other.marked_rows, line_offset);
   for (const CsvExcerpt& row : other.last_rows) keep_first(last_rows.emplace_back(), row);
   if (last_rows.size() > kLastRowCount) last_rows.erase(last_rows.begin(), last_rows.end() - kLastRowCount);
   for (size_t index = 0; index < feature_logs.size(); ++index)
@@ -134,18 +165,13 @@ void CsvProfile::AppendProfile(const CsvProfile& other, uint64_t line_offset) {
     const ColumnProfile& later = other.columns[index];
     column.fitting_spellings &= later.fitting_spellings;
     column.has_conflict_with_comma |= later.has_conflict_with_comma;
-    column.nonzero_count += later.nonzero_count;
     keep_first(column.first_conflict, later.first_conflict);
     for (size_t spelling = 0; spelling < column.spellings.size(); ++spelling) {
       SpellingProfile& target = column.spellings[spelling];
       const SpellingProfile& source = later.spellings[spelling];
       keep_first(target.first_mismatch, source.first_mismatch);
       keep_first(target.first_inexact_value, source.first_inexact_value);
-      target.sum += source.sum;
-      for (const size_t side : {0, 1}) {
-        const auto [summand, line_number] = source.minima[side];
-        target.minima[side] = std::min(target.minima[side], {summand, line_number + line_offset});
-      }
+      target.numbers.AppendProfile(source.numbers, line_offset, marked_rows);
     }
   }
 }
@@ -159,31 +185,56 @@ void CsvProfile::CheckMismatches(const CsvColumns& csv_columns) const {
   }
 }
 
-std::vector<size_t> CsvProfile::ChooseSpellings(const CsvColumns& csv_columns) const {
-  bool may_have_decimal_commas = csv_columns.GetLayout().dialect.separator == ";";
-  for (const auto& [spellings, fitting, conflict, has_comma, count] : columns)
-    may_have_decimal_commas |= spellings.size() == 2 && (fitting == 0b10 || (fitting == 0b11 && has_comma));
-  std::vector<size_t> spellings;
+void CsvProfile::ChooseSpellings(const CsvColumns& csv_columns, CsvLayout& layout) const {
+  layout.may_have_decimal_commas =
+      layout.dialect.separator == ";" || std::ranges::any_of(feature_logs, [](const FeatureLog& log) {
+        return (log.features & MakeFeatureSet(CsvFeature::kDecimalComma)) != 0;
+      });
+  for (const auto& [spellings, fitting, conflict, has_comma] : columns)
+    layout.may_have_decimal_commas |=
+        spellings.size() == 2 && (fitting == 0b10 || (fitting == 0b11 && has_comma));
   for (size_t index = 0; index < columns.size(); ++index) {
     const ColumnProfile& profile = columns[index];
     const CsvColumn& column = csv_columns.GetColumns()[index];
-    spellings.push_back(profile.spellings.empty() ? 0 : std::countr_zero(profile.fitting_spellings));
+    const size_t first = profile.spellings.empty() ? 0 : std::countr_zero(profile.fitting_spellings);
+    layout.spellings.push_back(first);
     if (profile.spellings.empty()) continue;
-    const SpellingProfile& spelling = profile.spellings[spellings.back()];
-    // 1.500 is SQL's own spelling of a value of a type with three decimal digits.
-    const SqlType& type = column.definition.type;
-    const bool has_own_spelling = (type == kDoubleType || type.scale >= 3) && !may_have_decimal_commas;
-    if (std::popcount(profile.fitting_spellings) > 1 && profile.first_conflict.line_number != 0 &&
-        !has_own_spelling) {
+    const size_t last = std::bit_width(profile.fitting_spellings) - 1;
+    if (first != last && profile.first_conflict.line_number != 0) {
+      // 1.500 is SQL's own spelling of a value of a type with three decimal digits.
+      const SqlType& type = column.parser.GetType();
       const auto& [line_number, text] = profile.first_conflict;
-      throw CsvError(line_number,
-                     fmt::format(", column {}: the value {} is ambiguous", column.definition.name, text),
-                     {column.parser.GetReading(spellings.back()),
-                      column.parser.GetReading(std::bit_width(profile.fitting_spellings) - 1)});
+      if ((type != kDoubleType && type.scale < 3) || layout.may_have_decimal_commas) {
+        throw CsvError(line_number,
+                       fmt::format(", column {}: the value {} is ambiguous", column.definition.name, text),
+                       {column.parser.GetReading(first), column.parser.GetReading(last)});
+      }
+      layout.assumes_decimal_point = true;
     }
-    if (spelling.first_inexact_value.line_number != 0) FailInvalidValue(column, spelling.first_inexact_value);
+    if (first == last && column.field && !column.parser.GetConvention(first).empty())
+      layout.conventions[index] = column.parser.GetConvention(first);
+    const CsvExcerpt& inexact_value = profile.spellings[first].first_inexact_value;
+    if (inexact_value.line_number != 0) FailInvalidValue(column, inexact_value);
   }
-  return spellings;
+}
+
+void CsvProfile::CheckTotalRows(const CsvColumns& csv_columns) const {
+  const CsvFormat& format = csv_columns.GetFormat();
+  // A declared total shows that each row is one of its summands.
+  const bool needs_label = format.total_row == "skip" || !format.control_total.empty();
+  for (size_t index = 0; index < columns.size() && format.total_row != "keep"; ++index) {
+    const CsvColumn& column = csv_columns.GetColumns()[index];
+    if (!IsNumberType(column.parser.GetType())) continue;
+    const SumProfile& numbers = columns[index].spellings[csv_columns.GetLayout().spellings[index]].numbers;
+    if (const uint64_t line_number =
+            FindTotalRow(numbers, marked_rows, column.parser.GetType(), needs_label)) {
+      throw CsvError(
+          line_number,
+          fmt::format(" looks like a total of other rows in column {}; remove it, unless it is data",
+                      column.definition.name),
+          {{"no row is a total", {{"total-row", "keep"}}}});
+    }
+  }
 }
 
 __int128 GetSummand(const ParsedValue& parsed, const SqlType& type) {

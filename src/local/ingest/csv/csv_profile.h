@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "local/ingest/csv/csv_signs.h"
+#include "local/ingest/csv/csv_totals.h"
 #include "local/task_database.h"
 
 namespace tercet {
@@ -16,9 +17,7 @@ inline constexpr size_t kLastRowCount = 8;
 struct SpellingProfile {
   CsvExcerpt first_mismatch;
   CsvExcerpt first_inexact_value;
-  unsigned __int128 sum = 0;  // of GetSummand
-  // The minimum of the summands and of their negations, each with the first line that has it.
-  std::array<std::pair<__int128, uint64_t>, 2> minima{{{INT64_MAX, 0}, {INT64_MAX, 0}}};
+  SumProfile numbers;
 };
 
 struct ColumnProfile {
@@ -26,7 +25,6 @@ struct ColumnProfile {
   uint32_t fitting_spellings = 0;  // the bits of those without a mismatch
   CsvExcerpt first_conflict;       // a value that two spellings read differently; no more fit one
   bool has_conflict_with_comma = false;
-  uint64_t nonzero_count = 0;
 };
 
 struct CsvProfile {
@@ -40,17 +38,21 @@ struct CsvProfile {
   void AppendProfile(const CsvProfile& other, uint64_t line_offset);
   // Throws CsvError naming a value if no spelling fits some column.
   void CheckMismatches(const CsvColumns& csv_columns) const;
-  // CsvLayout::spellings. Throws CsvError unless those that fit all of a column's values read them alike, and
-  // exactly. So 31/12/2026 anywhere in a column settles 01/02/2026, and 10.25 settles 1.500.
-  std::vector<size_t> ChooseSpellings(const CsvColumns& csv_columns) const;
+  // Sets the spellings and conventions of `layout`. Throws CsvError unless those that fit all of a column's
+  // values read them alike, and exactly. So 31/12/2026 anywhere in a column settles 01/02/2026, and 10.25
+  // settles 1.500.
+  void ChooseSpellings(const CsvColumns& csv_columns, CsvLayout& layout) const;
+  // Throws CsvError if FindTotalRow finds a row in some column, and no declaration says that it is data.
+  void CheckTotalRows(const CsvColumns& csv_columns) const;
 
   uint64_t row_count = 0;
   std::vector<ColumnProfile> columns;
   std::vector<FeatureLog> feature_logs;  // by field
   std::vector<CsvExcerpt> last_rows;     // at most kLastRowCount
+  MarkedRows marked_rows;
 };
 
-// A number as it enters SpellingProfile::sum: unscaled, or in millionths for a DOUBLE.
+// A number as it enters a SumProfile: unscaled, or in millionths for a DOUBLE.
 __int128 GetSummand(const ParsedValue& parsed, const SqlType& type);
 
 [[noreturn]] void FailInvalidValue(const CsvColumn& column, const CsvExcerpt& value);

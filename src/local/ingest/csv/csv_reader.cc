@@ -3,6 +3,8 @@
 #include <fmt/chrono.h>
 
 #include <algorithm>
+#include <bit>
+#include <regex>
 
 #include "common/error.h"
 #include "local/columnar/parquet_writer.h"
@@ -48,16 +50,65 @@ std::string ConvertTimeOfDay(std::string_view text, const std::string& time_form
   return time ? fmt::format("{:%T}", std::chrono::microseconds(*time)) : std::string(text);
 }
 
+// Whether a member of the list, STRUCT or MAP `text` may have another meaning under `format`.
+bool MayHaveDeclaredMember(const SqlType& type, std::string_view text, const CsvFormat& format) {
+  static const std::regex kNumberType("INT|DECIMAL|FLOAT|DOUBLE");
+  static const std::regex kThousands(R"(\d\.\d\d\d(\D|$))");
+  static const std::regex kDayAfterYear("%Y.?%-?d.*");
+  if (!type.name.ends_with(']') && !type.name.ends_with(')')) return false;
+  const auto has_day_after_year = [&](std::string_view name, const std::string& date_format) {
+    return type.name.find(name) != std::string::npos && std::regex_match(date_format, kDayAfterYear);
+  };
+  return (format.decimal_separator == "," && std::regex_search(type.name, kNumberType) &&
+          std::regex_search(text.begin(), text.end(), kThousands)) ||
+         has_day_after_year("DATE", format.date_format) ||
+         has_day_after_year("TIMESTAMP",
+                            format.timestamp_format.empty() ? format.date_format : format.timestamp_format);
+}
+
+// The text for DuckDB's cast to a type without spellings, or std::nullopt if that cast would disregard
+// `format`.
+std::optional<std::string> ConvertOtherText(const SqlType& type, std::string_view text,
+                                            const CsvFormat& format) {
+  if (type.name == "TIME" || (type.name.starts_with("TIME") && !type.name.starts_with("TIMESTAMP") &&
+                              !type.name.ends_with(']') && !format.time_format.empty()))
+    return ConvertTimeOfDay(text, format.time_format);
+  if (MayHaveDeclaredMember(type, text, format)) return std::nullopt;
+  const std::string& date_format =
+      format.timestamp_format.empty() ? format.date_format : format.timestamp_format;
+  if (!type.name.starts_with("TIMESTAMP") || type.name.ends_with(']') || date_format.empty())
+    return std::string(text);
+  if (const std::optional<int64_t> time = ParseTimestamp(text, date_format)) {
+    return fmt::format("{:%F %T}{}",
+                       std::chrono::sys_time<std::chrono::microseconds>(std::chrono::microseconds(*time)),
+                       type.name.ends_with("ZONE") ? "Z" : "");
+  }
+  // As in ValueParser::ParseValue, ISO 8601 is accepted too unless the format may order its fields otherwise.
+  const bool accepts_iso = !date_format.starts_with("%Y") || date_format.find('m') < date_format.find('d');
+  return accepts_iso ? std::optional(std::string(text)) : std::nullopt;
+}
+
 void AppendValue(const CsvColumns& columns, size_t index, const CsvRecord& record, ColumnVector& vector) {
   const CsvColumn& column = columns.GetColumns()[index];
   const std::optional<std::string_view> text = columns.GetText(record.fields, column);
   if (!text || column.is_string) return vector.AppendString(text);
   const SqlType& type = column.definition.type;
-  if (type.kind == TypeKind::kOther)
-    return vector.AppendString(type.name == "TIME" ? ConvertTimeOfDay(*text, columns.GetFormat().time_format)
-                                                   : std::string(*text));
+  if (column.parser.GetSpellingCount() == 0) {
+    const std::optional<std::string> converted =
+        column.field ? ConvertOtherText(type, *text, columns.GetFormat()) : ConvertOtherText(type, *text, {});
+    if (!converted) {
+      throw CsvError(
+          record.line_number,
+          fmt::format(", column {}: a {} is read in DuckDB's spelling, but the value {:.100} may have the "
+                      "declared one; export it in DuckDB's, and omit that option",
+                      column.definition.name, type.name, *text));
+    }
+    return vector.AppendString(*converted);
+  }
   const ParsedValue parsed = column.parser.ParseValue(*text, columns.GetLayout().spellings[index]);
   if (parsed.fit != ParsedValue::Fit::kExact) FailChangedFile();
+  if (type.name == "FLOAT")
+    return vector.AppendString(fmt::to_string(std::bit_cast<double>(static_cast<int64_t>(parsed.value))));
   if (vector.type.kind == TypeKind::kVarchar)
     return vector.AppendString(FormatExactNumber(parsed.value, type));
   vector.values.push_back(static_cast<int64_t>(parsed.value));

@@ -50,6 +50,10 @@ std::vector<Sign> ListSigns() {
       {kPadding, "has spaces around a text, as its whole column has", "trim-spaces", padding, kNoPadding},
       {kQuotedRows, "opens a quote that encloses further rows, or a value of several lines", "quote", quoting,
        kCertainQuotes},
+      {kManyQuotedRows, "opens a quote that encloses further rows, or a value of many lines", "quote",
+       quoting},
+      {kIrregularQuotedRows, "opens a quote that encloses further rows, or a value of many lines", "quote",
+       quoting, kCertainQuotes},
       {kNeedlessQuotes, "has quotes that its text does not need", "quote", quoting, kCertainQuotes},
       {kUnreadQuotes, "has {} around a text, as its whole column has", "quote",
        CsvSettings{{"{}", quoting[0].second}, quoting[1]}, kBareText},
@@ -62,20 +66,6 @@ bool IsNullMarker(std::string_view text) {
   constexpr auto kMarkers = std::to_array<std::string_view>(
       {"\\N", "NULL", "null", "(null)", "(NULL)", "<null>", "<NULL>", "[NULL]", "<NA>", "#N/A"});
   return std::ranges::any_of(kMarkers, [&](auto marker) { return text[0] == marker[0] && text == marker; });
-}
-
-// The labels that may stand anywhere in a file. csv_footer.cc has those of the last rows.
-bool IsSubtotalLabel(std::string_view text) {
-  constexpr auto kLabels =
-      std::to_array<std::string_view>({"subtotal", "subtotals", "subtotaal", "subtotale", "soustotal",
-                                       "grandtotal", "gesamtsumme", "gesamtergebnis", "zwischensumme"});
-  const char initial = ConvertLetterToLowerCase(text[0]);
-  if (text.ends_with(" Total") || text.ends_with(" Ergebnis")) return true;  // as Excel labels a group
-  if (text.size() < 8 || text.size() > 16 || (initial != 's' && initial != 'g' && initial != 'z'))
-    return false;
-  std::string label = ConvertToLowerCase(std::string(text));
-  std::erase_if(label, [](char byte) { return byte == ' ' || byte == '-' || byte == '_' || byte == ':'; });
-  return std::ranges::count(kLabels, label) > 0;
 }
 
 FeatureSet ClassifyBackslashes(const CsvField& field) {
@@ -93,46 +83,12 @@ FeatureSet ClassifyBackslashes(const CsvField& field) {
   return features;
 }
 
-// Whether an exporter without quoting may have written each line of `record` as a row: with one kind of line
-// break, and with no space before a text unless the header has such spaces.
-bool MayBeSeveralRows(const CsvColumns& columns, const CsvHeader& header, const CsvRecord& record) {
-  CsvParser parser({.separator = columns.GetLayout().dialect.separator, .quote = '\0'});
-  for (std::string_view text = record.text; !text.empty();) {
-    const CsvRecord& line = parser.ParseRecord(text);
-    if (!text.empty() && !record.line_break.empty() && line.line_break != record.line_break) return false;
-    if (line.text.empty()) continue;
-    const auto has_space = [&](const CsvColumn& column) {
-      return column.is_string && column.field > 0U &&
-             columns.GetText(line.fields, column).value_or("").starts_with(' ');
-    };
-    if (!columns.MayBeRow(line.fields) ||
-        (!header.is_padded && std::ranges::any_of(columns.GetColumns(), has_space)))
-      return false;
-  }
-  return true;
-}
-
 }  // namespace
 
-FeatureSet ClassifyQuotes(const CsvColumns& columns, const CsvHeader& header, const CsvRecord& record,
-                          const CsvField& field) {
-  const auto& [text, is_quoted] = field;
-  // A quoted header, or a declared escape of quotes, implies quoting.
-  const CsvFormat& format = columns.GetFormat();
-  if (!is_quoted || header.is_quoted || !format.quote.empty() ||
-      (!format.escape.empty() && format.escape != "none"))
-    return 0;
-  if (text.find('"') != std::string_view::npos) return MakeFeatureSet(kCertainQuotes);
-  if (CountLineBreaks(text) > 0)
-    return MakeFeatureSet(MayBeSeveralRows(columns, header, record) ? kQuotedRows : kCertainQuotes);
-  // Exporters without quoting avoid the separators that are common in texts, except SQL clients.
-  const std::string& separator = columns.GetLayout().dialect.separator;
-  if ((separator == "," || separator == ";") && !format.subheader_line_count && !format.footer_line_count)
-    return 0;
-  return MakeFeatureSet(text.find(separator) == std::string_view::npos ? kNeedlessQuotes : kCertainQuotes);
-}
-
 void FeatureLog::AddFeatures(FeatureSet added_features, uint64_t line_number, std::string_view text) {
+  if ((added_features & features & MakeFeatureSet(kIrregularQuotedRows)) != 0 &&
+      GetOccurrence(kIrregularQuotedRows).line_number != line_number)
+    added_features |= MakeFeatureSet(kCertainQuotes);
   for (FeatureSet rest = added_features & ~features; rest != 0; rest &= rest - 1)
     first_occurrences[std::countr_zero(rest)] = {line_number, fmt::format("{:.100}", text)};
   features |= added_features;
@@ -170,7 +126,6 @@ FeatureSet ClassifyField(const CsvColumns& columns, const CsvHeader& header, con
   }
   if (text == "\\N" && !field.is_quoted) return has_sequences ? 0 : MakeFeatureSet(kNullMarker);
   add_feature(kTextFormula, text[0] == '=' && IsTextFormula(text));
-  add_feature(kTotal, IsSubtotalLabel(text));
   if (!record.is_plain_ascii && (!field.is_quoted || escape == CsvDialect::Escape::kDoubledQuote))
     features |= ClassifyBackslashes(field);
   const bool is_padded = text.starts_with(' ') || text.ends_with(' ');

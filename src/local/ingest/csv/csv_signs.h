@@ -31,7 +31,12 @@ enum class CsvFeature {
   kNoIdentifier,  // it has no digit
   kNeedlessQuotes,
   kQuotedRows,
+  kManyQuotedRows,
+  // Likewise, but a line with one of the quotes is no row, or the enclosed line breaks are of another kind.
+  // Two are kCertainQuotes.
+  kIrregularQuotedRows,
   kCertainQuotes,  // which no exporter without quoting can have written
+  kDecimalComma,   // in a field that the table lacks
   // Of a row.
   kTotal,
   kTrailer,

@@ -18,7 +18,6 @@ namespace {
 // A byte may stand for several characters, and may release one that the converter has buffered.
 constexpr size_t kMaxExpansion = 16;
 constexpr char kInvalidByte = '\xFF';
-constexpr char kEndOfFileMarker = '\x1A';
 constexpr auto kWideSpaces = std::to_array<std::string_view>(
     {"\u00A0", "\u1680", "\u2000", "\u2001", "\u2002", "\u2003", "\u2004", "\u2005", "\u2006", "\u2007",
      "\u2008", "\u2009", "\u200A", "\u202F", "\u205F", "\u3000"});

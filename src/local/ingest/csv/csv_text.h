@@ -10,6 +10,8 @@
 
 namespace tercet {
 
+inline constexpr char kEndOfFileMarker = '\x1A';
+
 // Removes what it has processed from `text`, and returns whether it needs more.
 using TextConsumer = std::function<bool(std::string_view& text, bool is_file_end)>;
 

@@ -98,10 +98,11 @@ std::optional<uint64_t> ParseShortNumber(std::string_view text, char decimal_sep
 
 }  // namespace
 
-ValueParser::ValueParser(const SqlType& type, const CsvFormat& format) : type_(type) {
+ValueParser::ValueParser(const SqlType& type, const CsvFormat& format)
+    : type_(type.name == "FLOAT" ? kDoubleType : type) {
   if (type.kind == TypeKind::kBoolean) spellings_ = {""};
-  if (IsNumberType(type)) spellings_ = {".", ","};
-  if (IsNumberType(type) && !format.decimal_separator.empty()) spellings_ = {format.decimal_separator};
+  if (IsNumberType(type_)) spellings_ = {".", ","};
+  if (IsNumberType(type_) && !format.decimal_separator.empty()) spellings_ = {format.decimal_separator};
   if (IsTemporal(type)) spellings_.assign(kDateFormats.begin(), kDateFormats.end());
   if (IsTemporal(type) && !format.date_format.empty()) spellings_ = {format.date_format};
   if (type.kind == TypeKind::kTimestamp && !format.timestamp_format.empty())
@@ -110,6 +111,13 @@ ValueParser::ValueParser(const SqlType& type, const CsvFormat& format) : type_(t
   const Range range = GetTypeRange(type);
   max_positive_magnitude_ = GetMagnitude(range.maximum);
   max_negative_magnitude_ = GetMagnitude(range.minimum);
+}
+
+std::string ValueParser::GetConvention(size_t spelling) const {
+  const std::string& text = spellings_[spelling];
+  if (IsNumberType(type_)) return text == "." ? "a decimal point" : "a decimal comma";
+  if (text.starts_with("%d") && text.find("%m") != std::string::npos) return "the day first";
+  return text.starts_with("%m") ? "the month first" : "";
 }
 
 CsvReading ValueParser::GetReading(size_t spelling) const {
@@ -130,6 +138,10 @@ ParsedValue ValueParser::ParseValue(std::string_view text, size_t spelling) cons
   }
   if (type_.kind != TypeKind::kDate && type_.kind != TypeKind::kTimestamp)
     return ParseNumber(text, format[0]);
+  if (text == "infinity" || text == "-infinity") {  // as PostgreSQL and DuckDB write it, in any date style
+    const int64_t infinity = type_.kind == TypeKind::kDate ? INT32_MAX : INT64_MAX;
+    return {kExact, text[0] == '-' ? -infinity : infinity};
+  }
   std::optional<int64_t> time = ParseTimestamp(text, format);
   // Another format that starts with the year may order the month and the day differently from ISO 8601.
   if (!time && spelling == 0 && (!format.starts_with("%Y") || format == kIsoDateFormat))

@@ -30,9 +30,13 @@ class ValueParser {
  public:
   ValueParser(const SqlType& type, const CsvFormat& format);
 
-  // Those that `format` permits, starting with DuckDB's own. None for VARCHAR and TypeKind::kOther.
+  // A FLOAT is parsed as a DOUBLE.
+  const SqlType& GetType() const { return type_; }
+  // Those that `format` permits, starting with DuckDB's own. None for VARCHAR and other types.
   size_t GetSpellingCount() const { return spellings_.size(); }
   CsvReading GetReading(size_t spelling) const;
+  // What the spelling has, such as "a decimal comma", if another has the opposite. Otherwise empty.
+  std::string GetConvention(size_t spelling) const;
   // `text` is trimmed and not empty.
   ParsedValue ParseValue(std::string_view text, size_t spelling) const;
   // Whether `text` has any of the spellings, or the type has none.

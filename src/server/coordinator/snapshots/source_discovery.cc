@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "common/threads.h"
+#include "local/ingest/csv/csv_delivery.h"
 #include "local/ingest/source_integrity.h"
 #include "local/ingest/source_paths.h"
 #include "server/api/request_validation.h"
@@ -133,6 +134,7 @@ std::vector<SourceFile> InspectSourceFiles(const CoordinatorContext& context, co
                                            std::vector<std::string>& warnings,
                                            std::chrono::milliseconds stall_timeout) {
   const std::vector<SourceFile> files = InspectEachFile(context, request, sources, stall_timeout);
+  CheckSharedSpellings(GetTableToPublish(context.federation, request.table, context.organization), files);
   std::vector<SourceFile> distinct_files;
   std::vector<size_t> merged_indexes;
   std::map<std::pair<uint64_t, std::string>, size_t> first_copies;  // by content and relative path

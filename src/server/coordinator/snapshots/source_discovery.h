@@ -17,8 +17,8 @@ SourceListing FindSourceFiles(const CoordinatorContext& context, const std::vect
 
 // A file that several workers have under one name, with equal content and modification time, is listed once,
 // and its entries in `sources` are merged. Throws UserError if only the times differ, and adds to `warnings`
-// for other files with equal content. Also throws UserError if a file has changed since it was listed.
-// `stall_timeout` is that of RunWatchedCall.
+// for other files with equal content. Also throws UserError if a file has changed since it was listed, or
+// fails CheckSharedSpellings. `stall_timeout` is that of RunWatchedCall.
 std::vector<SourceFile> InspectSourceFiles(const CoordinatorContext& context, const SnapshotImport& request,
                                            std::vector<SourceLocation>& sources,
                                            std::vector<std::string>& warnings,

@@ -146,7 +146,7 @@ TEST(CsvConversionTest, RefusesAmbiguousDatesUntilTheFormatIsStated) {
             "2026-01-02\n2026-03-04\n");
   EXPECT_EQ(ReadColumn("DATE", "01/02/03", {.date_format = "%d/%m/%y"}), "2003-02-01\n");
   EXPECT_EQ(ReadColumn("DATE", "2026-01-02", {.date_format = "%Y-%d-%m"}), "2026-02-01\n");
-  for (const char* value : {"31/12/03", "2026-02-30", "2026111", "infinity", "2026-02-01 10:00", "46000"}) {
+  for (const char* value : {"31/12/03", "2026-02-30", "2026111", "epoch", "2026-02-01 10:00", "46000"}) {
     EXPECT_THAT(ReadColumn("DATE", value), HasSubstr("not a valid DATE")) << value;
   }
   EXPECT_THAT(ReadColumn("DATE", "31/12/2026\n12/31/2026"), HasSubstr("line 3"));
@@ -155,6 +155,50 @@ TEST(CsvConversionTest, RefusesAmbiguousDatesUntilTheFormatIsStated) {
     EXPECT_THAT(ReadColumn("DATE", "1", {.date_format = date_format}),
                 ::testing::StartsWith("--date-format"));
   }
+}
+
+TEST(CsvConversionTest, ReadsInfiniteDates) {
+  EXPECT_EQ(ReadColumn("DATE", "infinity\n31.12.2026\n-infinity"), "infinity\n2026-12-31\n-infinity\n");
+  EXPECT_EQ(ReadColumn("TIMESTAMP", "-infinity\ninfinity"), "-infinity\ninfinity\n");
+}
+
+TEST(CsvConversionTest, AppliesTheMeridiemToEverySpecifierOfTheHour) {
+  for (const std::string time_format : {"%T %p", "%-H:%M:%S %p", "%-I:%M:%S %-p", "%H:%M:%S %p"}) {
+    EXPECT_EQ(ReadColumn("TIMESTAMP", "17/04/2026 01:02:03 PM\n18/04/2026 12:40:00 AM\n19/04/2026",
+                         {.timestamp_format = "%d/%m/%Y " + time_format}),
+              "2026-04-17 13:02:03\n2026-04-18 00:40:00\n2026-04-19 00:00:00\n");
+    EXPECT_EQ(ReadColumn("TIME", "01:02:03 PM", {.time_format = time_format}), "13:02:03\n");
+  }
+  EXPECT_EQ(ReadColumn("TIME", "12.40", {.time_format = "%-I.%M"}), "12:40:00\n");
+  EXPECT_THAT(ReadColumn("TIME", "1", {.time_format = "%T %I"}), HasSubstr("more than one specifier"));
+}
+
+TEST(CsvConversionTest, AppliesADeclaredSpellingToEveryType) {
+  const CsvFormat format{.decimal_separator = ",", .date_format = "%Y-%d-%m", .time_format = "%M:%S"};
+  EXPECT_EQ(ReadColumn("FLOAT", "1.500\n0,1\ninf", format), "1500.0\n0.1\ninf\n");
+  EXPECT_THAT(ReadColumn("FLOAT", "1.500"), HasSubstr("is ambiguous"));
+  EXPECT_EQ(ReadColumn("TIMESTAMP_MS", "2026-01-02 03:04:05.678", format), "2026-02-01 03:04:05.678\n");
+  EXPECT_EQ(ReadColumn("TIME_NS", "10:20", format), "00:10:20\n");
+  EXPECT_EQ(ReadColumn("INTEGER[]", "[1, 500]", format), "[1, 500]\n");
+  for (const auto& [type, text] :
+       CsvSettings{{"DOUBLE[]", "[1.500]"}, {"DATE[]", "[2026-01-02]"}, {"TIMESTAMP_S", "2026/01/02"}})
+    EXPECT_THAT(ReadColumn(type, text, format), HasSubstr("may have the declared one")) << type;
+  EXPECT_THAT(ReadCsv("a DOUBLE", "a\tignored\n1.500\t7,5\n"), HasSubstr("1.500 is ambiguous"));
+}
+
+TEST(CsvConversionTest, SplitsATextExportOnlyAtTabs) {
+  const CsvFormat format{.escape = "sequences", .null_text = "\\N", .has_no_header = true};
+  EXPECT_EQ(ReadCsv("a VARCHAR, b VARCHAR", "Alder\tMill Lane\\nAlton, IL\\nUSA\n", format),
+            "Alder|Mill Lane\nAlton, IL\nUSA\n");
+  EXPECT_EQ(ReadCsv("a VARCHAR, b VARCHAR", "Alder\tAlton, IL\n", format), "Alder|Alton, IL\n");
+  EXPECT_EQ(ReadCsv("a VARCHAR, b VARCHAR", "Alder,Alton\\, IL\n", format), "Alder|Alton, IL\n");
+  EXPECT_EQ(ReadCsv("a VARCHAR", "Alder,\nBirch, Inc.\n", format), "Alder,\nBirch, Inc.\n");
+}
+
+TEST(CsvConversionTest, KeepsTheCommasOfAFileOfOneColumn) {
+  EXPECT_EQ(ReadCsv("a VARCHAR", "a\nAlder, Inc.\n", {.quote = "none", .escape = "none"}), "Alder, Inc.\n");
+  EXPECT_EQ(ReadCsv("a DOUBLE", "a\n1,5\n2,25\n", {.decimal_separator = ","}), "1.5\n2.25\n");
+  EXPECT_THAT(ReadCsv("a VARCHAR", "a\nAlder,\nBirch,\n"), HasSubstr("state --trailing-separator"));
 }
 
 TEST(CsvConversionTest, RefusesAnEmptyRowThatMayBeData) {

@@ -1,0 +1,9 @@
+# Bug 661: an undeclared footer that is a valid row is stored (open)
+
+- **Found by** a review of the documented limits, by a model.
+- **Symptom.** `Typical,20` below `Al,10`, `Bo,25` and `Cy,25` is stored as a row, with exit code 0.
+- **Cause.** The file with a customer named Typical has the same bytes, and must be stored whole. So no reader can store both correctly.
+- **Attempts.** A footer with a sum is now found without a label ([bug 655](bug_655_totals_above_last_rows.md)), and a count or mean was already if it is improbable. Refusing every last row that is the mean refuses
+  ordinary files such as 10, 30, 20 ([csv_input.md](../csv_input.md)). Requiring `--footer-lines` for every file would end the bug, and refuse every file that loads without a declaration today.
+- **Workaround.** Declare the footer, with a control count if the file has one.
+- **Test.** `footer_like_row.mean_with_unknown_label`, which is expected to fail.

@@ -1,0 +1,280 @@
+#include "local/ingest/csv/csv_totals.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "common/ascii.h"
+
+namespace tercet {
+namespace {
+
+constexpr double kMaxRelativeRoundingError = 0.02;
+// A file with subtotals of several levels has each amount that many times.
+constexpr int kMaxLevelCount = 4;
+
+double GetMagnitude(__int128 number) {
+  const auto narrow = static_cast<int64_t>(number);  // its conversion needs no library call
+  return std::abs(narrow == number ? static_cast<double>(narrow) : static_cast<double>(number));
+}
+
+NumberSum MakeSum(__int128 number) {
+  return {static_cast<unsigned __int128>(number), GetMagnitude(number), number != 0 ? 1U : 0U};
+}
+
+bool IsDominant(const SumProfile::Candidate& candidate) {
+  return GetMagnitude(candidate.number) >= (1 - kMaxRelativeRoundingError) * candidate.sum_above.magnitude;
+}
+
+bool IsLetter(char byte) { return (byte | ' ') >= 'a' && (byte | ' ') <= 'z'; }
+
+bool IsTotalWord(std::string_view word) {
+  constexpr auto kWords = std::to_array<std::string_view>(
+      {"total", "totals", "totale", "totales", "totaal", "totalt", "subtotal", "sum", "summe", "summa",
+       "somme", "gesamt", "insgesamt", "ergebnis", "zwischensumme", "overall"});
+  if (word.size() < 3) return false;
+  return word == "All" || word == "all" ||  // ALL is a currency
+         std::ranges::any_of(kWords, [&](std::string_view expected) {
+           return std::ranges::equal(word, expected, {}, ConvertLetterToLowerCase);
+         });
+}
+
+// In its first or its last word.
+[[gnu::flatten]] bool HasTotalWord(std::string_view text) {
+  const auto first = std::ranges::find_if(text, IsLetter);
+  if (first == text.end()) return false;
+  const auto first_end = std::find_if_not(first, text.end(), IsLetter);
+  const auto last = std::find_if(text.rbegin(), text.rend(), IsLetter);
+  return IsTotalWord({first, first_end}) ||
+         (last.base() != first_end &&
+          IsTotalWord({std::find_if_not(last, text.rend(), IsLetter).base(), last.base()}));
+}
+
+bool IsNullField(const CsvFormat& format, const CsvField& field) {
+  return field.text.empty() || (field.text[0] == ' ' && IsBlankField(field)) || field.text == "\\N" ||
+         field.text == format.null_text;
+}
+
+// The comparison of a number with a sum.
+struct Evidence {
+  Evidence(__int128 number, const NumberSum& sum, const SqlType& type, uint64_t column_step,
+           int level_count = 1)
+      : summand_count(sum.nonzero_count),
+        has_cancellation(sum.magnitude > 1.5 * level_count * GetMagnitude(number)) {
+    const __int128 expected = static_cast<__int128>(sum.value) / level_count;
+    const auto count = static_cast<double>(summand_count);
+    if (number == 0 || summand_count == 0) return;
+    match = CompareSum(number, expected, count, type);
+    const double error = std::abs(static_cast<double>(number) - static_cast<double>(expected));
+    is_exact = match > SumMatch::kRounded || error == 0;
+    double step = 1;
+    for (__int128 rest = number; rest % 10 == 0; rest /= 10) step *= 10;
+    if (match != SumMatch::kNone)
+      odds = GetMagnitude(number) / std::max({step, static_cast<double>(column_step), 2 * error + 1});
+  }
+
+  // For a row that nothing else sets apart. The postings of a ledger cancel, and so often leave one amount.
+  bool IsConclusive() const {
+    if (has_cancellation) return false;
+    if (!is_exact) return summand_count >= 3 && odds >= 10'000;
+    return (summand_count >= 3 && odds >= 1000) || (summand_count >= 8 && odds >= 100) ||
+           (summand_count >= 20 && odds >= 1);
+  }
+
+  uint64_t summand_count;
+  bool has_cancellation;
+  SumMatch match = SumMatch::kNone;
+  bool is_exact = false;
+  double odds = 0;  // the number of equally round values of that size per value that is as close to the sum
+};
+
+class TotalFinder {
+ public:
+  TotalFinder(const SumProfile& profile, const SqlType& type) : profile_(profile), type_(type) {}
+
+  // The numbers of such a column add up by construction, as 1 + 2 = 3 does.
+  bool IsConstantOrRowNumber() const {
+    const auto min = static_cast<double>(profile_.minima[0].first);
+    const auto max = -static_cast<double>(profile_.minima[1].first);
+    const auto count = static_cast<double>(profile_.sum.nonzero_count + (min == 0 ? 1 : 0));
+    return min == max ||
+           (count > 3 && max - min + 1 == count && profile_.sum.magnitude == count * (min + max) / 2);
+  }
+
+  void FindUnmarkedTotals() {
+    for (const SumProfile::Candidate& candidate : profile_.candidates) {
+      if (Evidence(candidate.number, candidate.sum_above, type_, profile_.step).IsConclusive() ||
+          IsGrandTotal(candidate.number))
+        AddLine(candidate.line_number);
+    }
+    const auto [min, negated_max] = profile_.minima;
+    if (IsGrandTotal(min.first)) AddLine(min.second);
+    if (IsGrandTotal(-negated_max.first)) AddLine(negated_max.second);
+  }
+
+  // Weaker evidence suffices if every row with the mark has it.
+  void FindMarkedTotals(const std::vector<uint64_t>& line_numbers, bool is_label) {
+    std::vector<SumProfile::Candidate> rows;
+    std::ranges::copy_if(profile_.candidates, std::back_inserter(rows), [&](const auto& candidate) {
+      return std::ranges::binary_search(line_numbers, candidate.line_number);
+    });
+    const bool has_all_rows = line_numbers.size() < MarkedRows::kMaxRowCount;
+    bool are_all_sums = true;
+    bool has_several_summands = false;
+    for (size_t index = 0; index + (has_all_rows ? 0 : 1) < rows.size(); ++index) {
+      bool is_sum = false;
+      for (const NumberSum& sum : ListSummedRanges(rows, index)) {
+        Evidence evidence(rows[index].number, sum, type_, profile_.step);
+        if (evidence.match == SumMatch::kNone) continue;
+        is_sum = true;
+        if (evidence.summand_count < 2) continue;
+        const bool has_digits = GetMagnitude(rows[index].number) >= 10 * static_cast<double>(profile_.step);
+        evidence.odds /= static_cast<double>(rows.size() * rows.size());  // each row is another chance
+        const bool may_be_posting = !is_label && evidence.has_cancellation;
+        if (evidence.IsConclusive() || (!may_be_posting && evidence.odds >= (is_label ? 100 : 10'000)))
+          AddLine(rows[index].line_number);
+        has_several_summands |= is_label || (evidence.match > SumMatch::kRounded && has_digits &&
+                                             (!may_be_posting || rows.size() > 1));
+      }
+      are_all_sums &= is_sum;
+    }
+    if (are_all_sums && has_several_summands) AddLine(rows[0].line_number);
+  }
+
+  uint64_t GetFirstLine() const { return first_line_number_; }
+
+ private:
+  void AddLine(uint64_t line_number) {
+    if (first_line_number_ == 0 || line_number < first_line_number_) first_line_number_ = line_number;
+  }
+
+  bool IsGrandTotal(__int128 number) const {
+    const NumberSum others = profile_.sum - MakeSum(number);
+    const Evidence evidence(number, others, type_, profile_.step);
+    if (evidence.IsConclusive() || (evidence.summand_count >= 3 && evidence.odds >= 10'000)) return true;
+    // A total is likelier in the first row, so fewer digits suffice there.
+    if (number == profile_.candidates[0].number && evidence.is_exact && !evidence.has_cancellation &&
+        evidence.summand_count >= 6 && evidence.odds >= 10)
+      return true;
+    for (int level_count = 2; level_count < kMaxLevelCount && others.nonzero_count >= 8; ++level_count) {
+      if (Evidence(number, others, type_, profile_.step, level_count).odds >= 10'000) return true;
+    }
+    return false;
+  }
+
+  // The rows up to the previous and the next of `rows`, all other rows, and those that are none of `rows`.
+  std::array<NumberSum, 4> ListSummedRanges(const std::vector<SumProfile::Candidate>& rows,
+                                            size_t index) const {
+    const auto get_sum_through = [&](size_t row) { return rows[row].sum_above + MakeSum(rows[row].number); };
+    NumberSum unmarked_sum = profile_.sum;
+    for (const SumProfile::Candidate& row : rows) unmarked_sum = unmarked_sum - MakeSum(row.number);
+    return {rows[index].sum_above - (index > 0 ? get_sum_through(index - 1) : NumberSum()),
+            (index + 1 < rows.size() ? rows[index + 1].sum_above : profile_.sum) - get_sum_through(index),
+            profile_.sum - MakeSum(rows[index].number), unmarked_sum};
+  }
+
+  const SumProfile& profile_;
+  const SqlType& type_;
+  uint64_t first_line_number_ = 0;
+};
+
+}  // namespace
+
+bool MarkedRows::AddRow(const CsvFormat& format, const CsvRecord& record) {
+  bool is_kept = false;
+  const auto add_mark = [&](size_t mark, const auto& has_mark) {
+    if (line_numbers[mark].size() == kMaxRowCount || !has_mark()) return;
+    line_numbers[mark].push_back(record.line_number);
+    is_kept = true;
+  };
+  add_mark(kLabelMark, [&] { return std::ranges::any_of(record.fields, HasTotalWord, &CsvField::text); });
+  for (size_t field = 0; field < std::min(record.fields.size(), kMarkCount - 1); ++field)
+    add_mark(kLabelMark + 1 + field, [&] { return IsNullField(format, record.fields[field]); });
+  return is_kept;
+}
+
+void MarkedRows::AppendRows(const MarkedRows& other, uint64_t line_offset) {
+  for (size_t mark = 0; mark < kMarkCount; ++mark) {
+    for (const uint64_t line_number : other.line_numbers[mark]) {
+      if (line_numbers[mark].size() < kMaxRowCount) line_numbers[mark].push_back(line_number + line_offset);
+    }
+  }
+}
+
+bool MarkedRows::HasLine(uint64_t line_number) const {
+  return std::ranges::any_of(
+      line_numbers, [&](const auto& lines) { return std::ranges::binary_search(lines, line_number); });
+}
+
+void SumProfile::AddNumber(__int128 number, uint64_t line_number, bool is_marked) {
+  const Candidate candidate{line_number, number, sum};
+  if (number != 0 && (is_marked || IsDominant(candidate))) candidates.push_back(candidate);
+  sum = sum + MakeSum(number);
+  if (step != 1)
+    step =
+        std::gcd(step, static_cast<uint64_t>(number < 0 ? -static_cast<unsigned __int128>(number) : number));
+  minima = {std::min(minima[0], {number, line_number}), std::min(minima[1], {-number, line_number})};
+}
+
+void SumProfile::AppendProfile(const SumProfile& other, uint64_t line_offset, const MarkedRows& marked_rows) {
+  for (const auto& [line_number, number, sum_above] : other.candidates) {
+    const Candidate candidate{line_number + line_offset, number, sum + sum_above};
+    if (IsDominant(candidate) || marked_rows.HasLine(candidate.line_number)) candidates.push_back(candidate);
+  }
+  sum = sum + other.sum;
+  step = std::gcd(step, other.step);
+  for (const size_t side : {0, 1})
+    minima[side] =
+        std::min(minima[side], {other.minima[side].first, other.minima[side].second + line_offset});
+}
+
+SumMatch CompareSum(__int128 number, __int128 exact_sum, double count, const SqlType& type) {
+  using enum SumMatch;
+  const double magnitude = GetMagnitude(exact_sum);
+  const double error = std::abs(static_cast<double>(number) - static_cast<double>(exact_sum));
+  double unit = 1;  // of the last non-zero decimal digit
+  for (int scale = type == kDoubleType ? 6 : type.scale; scale > 0 && number % 10 == 0; --scale, number /= 10)
+    unit *= 10;
+  // Few or small numbers often add up by chance, as 1 + 2 = 3 does.
+  const bool is_exact = error <= 1e-12 * magnitude + (type == kDoubleType ? std::sqrt(count) : 0);
+  if (is_exact && count >= 3 && magnitude >= 10 * unit) return kManySummands;
+  if (is_exact && count >= 2 && magnitude >= 1000 * unit && number % 10 != 0) return kManyDigits;
+  const double max_error = std::min(unit * (count + 1) / 2, kMaxRelativeRoundingError * magnitude);
+  return error <= max_error ? kRounded : kNone;
+}
+
+uint64_t FindTotalRow(const SumProfile& profile, const MarkedRows& marked_rows, const SqlType& type,
+                      bool needs_label) {
+  TotalFinder finder(profile, type);
+  if (profile.candidates.empty() || finder.IsConstantOrRowNumber()) return 0;
+  if (!needs_label) finder.FindUnmarkedTotals();
+  for (size_t mark = 0; mark < MarkedRows::kMarkCount; ++mark) {
+    const bool is_label = mark == MarkedRows::kLabelMark;
+    if (is_label || !needs_label) finder.FindMarkedTotals(marked_rows.line_numbers[mark], is_label);
+  }
+  return finder.GetFirstLine();
+}
+
+bool IsSubtotalLabel(std::string_view text) {
+  constexpr auto kLabels = std::to_array<std::string_view>(
+      {"subtotal", "subtotals", "subtotaal", "subtotale", "soustotal", "grandtotal", "grandtotals",
+       "totalgeneral", "totalgénéral", "totalegenerale", "totalecomplessivo", "eindtotaal", "gesamtsumme",
+       "gesamtergebnis", "zwischensumme", "zwischenergebnis", "endsumme", "endergebnis"});
+  if (text.size() < 8 || text.size() > 32) return false;
+  const auto first = std::ranges::find_if(text, IsLetter);
+  if (first == text.end() ||
+      std::string_view("egstz").find(ConvertLetterToLowerCase(*first)) == std::string::npos)
+    return false;
+  std::string label = ConvertToLowerCase(std::string(text));
+  std::erase_if(label, [](char byte) { return std::string_view(" -_:*").find(byte) != std::string::npos; });
+  return std::ranges::count(kLabels, label) > 0;
+}
+
+std::string_view GetSubtotalGroup(std::string_view text) {
+  for (const std::string_view suffix : {" Total", " Ergebnis"}) {
+    if (text.ends_with(suffix)) return text.substr(0, text.size() - suffix.size());
+  }
+  return {};
+}
+
+}  // namespace tercet

@@ -1,0 +1,102 @@
+// No line that may be a row is skipped, or merged into a value, without a declaration that covers it.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "tests/local/support/csv_reading.h"
+
+namespace tercet {
+namespace {
+
+using ::testing::HasSubstr;
+
+const std::string kAmount = "name VARCHAR, amount DECIMAL(12,2)";
+const std::string kTexts = "code VARCHAR, name VARCHAR";
+
+std::string RepeatRow(const std::string& row_format, int count) {
+  std::string rows;
+  for (int row = 1; row <= count; ++row) rows += fmt::format(fmt::runtime(row_format), row);
+  return rows;
+}
+
+TEST(CsvLostRowsTest, RefusesStrayQuotesAroundRowsOfWhichSomeAreIrregular) {
+  for (const std::string columns :
+       {"id INTEGER, name VARCHAR, quantity INTEGER", "id VARCHAR, name VARCHAR, quantity VARCHAR"}) {
+    for (const std::string irregular_row :
+         {"7, Washer,5\n", "7,Washer,n/a\n", "7,Washer,5\r\n", "7,Nut, M8,5\n"}) {
+      const std::string content = "id,name,quantity\n1,\"Atlas,3\n" + RepeatRow("{0},Item,{0}\n", 3) +
+                                  irregular_row + "9,Pipe 12\",4\n10,\"Two\nlines\",8\n";
+      EXPECT_THAT(ReadCsv(columns, content), HasSubstr("line 2 opens a quote")) << irregular_row;
+    }
+    EXPECT_THAT(ReadCsv(columns, "id,name,quantity\n1,\"Atlas,3\n2, Pipe 12\",4\n"),
+                HasSubstr("line 2 opens a quote"));
+  }
+  EXPECT_THAT(ReadCsv("id INTEGER, name VARCHAR",
+                      "id,name\n1, \"Atlas\n" + RepeatRow("{0}, Item \"\"\n", 9) + "9, Pipe 12\"\n"),
+              HasSubstr("line 2 opens a quote"));
+}
+
+TEST(CsvLostRowsTest, RefusesAStrayQuoteInARowWithASurplusField) {
+  EXPECT_THAT(ReadCsv("id INTEGER, name VARCHAR",
+                      "id,name\n1,\"Lee, Ann\n" + RepeatRow("{},Item\n", 9) + "9,Pipe 12\"\n"),
+              HasSubstr("line 2 opens a quote"));
+}
+
+TEST(CsvLostRowsTest, RefusesAnEarlierExportAboveTheHeader) {
+  const std::string columns = "id INTEGER, name VARCHAR, rating VARCHAR";
+  const std::string last_export = "branch,id,name,city,segment,rating\nNorth,41,Ann,York,retail,B\n";
+  for (const std::string& first_export :
+       {std::string("branch,id,name,city,segment\nNorth,1,Bo,Leeds,retail\n"),
+        std::string("branch;key;customer;city;kind\nNorth;1;Bo;Leeds;retail\n"),
+        "Filiale;Nr;Kunde\n" + RepeatRow("Nord;{};Bo\n", 2), "Kunde,Betrag\n" + RepeatRow("Bo,{}.50\n", 5),
+        std::string("North,1,Bo,Leeds,retail\n")}) {
+    EXPECT_THAT(ReadCsv(columns, first_export + last_export), HasSubstr("state --title-lines"))
+        << first_export;
+  }
+  EXPECT_EQ(ReadCsv(columns, "Bank,Acme\nDate,2026-12-31\nUser,Ann\nUnit,EUR\nScope,all\n" + last_export),
+            "41|Ann|B\n");
+}
+
+TEST(CsvLostRowsTest, NeverSkipsAnInvalidRowInPlaceOfADeclaredFooter) {
+  for (const std::string row :
+       {"Birch,$310.25\n", "Birch,NA\n", "\"Birch\" Fund,5\n", "Birch, Inc,310.25\n", ",x\n"}) {
+    EXPECT_THAT(ReadCsv(kAmount, "name,amount\nAlder,5\n" + row, {.footer_line_count = 1}),
+                HasSubstr("line 3 is declared to be skipped"))
+        << row;
+  }
+  EXPECT_THAT(
+      ReadCsv(kTexts, "code\tname\nA\tMill Lane\\\nYork\n", {.escape = "sequences", .footer_line_count = 1}),
+      HasSubstr("continues the row above"));
+}
+
+TEST(CsvLostRowsTest, NeverSkipsTheStartOfARowInPlaceOfADeclaredTitle) {
+  CsvFormat format{.has_no_header = true, .title_line_count = 1};
+  EXPECT_THAT(ReadCsv(kAmount, "\"12 Mill Lane\nYork\",120.50\nQuay Road,3\n", format),
+              HasSubstr("line 1 is declared to be skipped"));
+  EXPECT_EQ(ReadCsv(kAmount, "\"Loans\" of 2026\nQuay Road,3\n", format), "Quay Road|3.00\n");
+  format.escape = "sequences";
+  EXPECT_THAT(ReadCsv(kAmount, "12 Mill Lane\\\nYork\t120.50\n", format),
+              HasSubstr("line 1 is declared to be skipped"));
+}
+
+TEST(CsvLostRowsTest, RefusesAnEmptyRowThatADeclaredExporterMayHaveWrittenForEmptyTexts) {
+  const std::string columns = "code VARCHAR NOT NULL, note VARCHAR";
+  const std::string content = "code,note\nA1,secured\n,\n";
+  CsvFormat format{.quote = "\"", .escape = "\"", .null_text = ""};
+  EXPECT_THAT(ReadCsv(columns, content, format), HasSubstr("line 3: the empty row is ambiguous"));
+  EXPECT_EQ(ReadCsv("code VARCHAR, id INTEGER NOT NULL", "code,id\nA1,1\n,\n", format), "A1|1\n");
+  format.unquoted_empty = "text";
+  EXPECT_EQ(ReadCsv(columns, content, format), "A1|secured\n|\n");
+}
+
+TEST(CsvLostRowsTest, StoresNeitherTheLineThatNamesTheSeparatorNorAnEndOfFileMarker) {
+  for (const std::string line : {"sep=;\n", "\uFEFF\"sep=;\"\r\n"})
+    EXPECT_EQ(ReadCsv(kTexts, line + "A1;Lee, Ann\n", {.has_no_header = true}), "A1|Lee, Ann\n");
+  for (const std::string rows : {"A,x\x1A\r\n",
+                                 "A,x\n\x1A"
+                                 "B,y\n"})
+    EXPECT_THAT(ReadCsv(kTexts, "code,name\n" + rows), HasSubstr("Ctrl-Z"));
+}
+
+}  // namespace
+}  // namespace tercet

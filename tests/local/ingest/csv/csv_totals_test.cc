@@ -1,0 +1,168 @@
+// A row with the sum of other rows refuses the file wherever it stands, and ordinary rows do not.
+#include "local/ingest/csv/csv_totals.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <functional>
+#include <random>
+
+#include "tests/local/support/csv_reading.h"
+
+namespace tercet {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+const std::string kColumns = "name VARCHAR, amount DECIMAL(14,2)";
+const std::string kHeader = "region,name,amount\n";
+
+std::string FormatCents(int64_t cents) {
+  return fmt::format("{}{}.{:02}", cents < 0 ? "-" : "", std::abs(cents) / 100, std::abs(cents) % 100);
+}
+
+struct Group {
+  Group(const std::string& region, int row_count, bool has_negatives = false) {
+    for (int64_t row = 0; row < row_count; ++row) {
+      const int64_t amount =
+          (10'011 + (row + row_count) * 37'917 % 81'101) * (has_negatives && row % 3 == 1 ? -1 : 1);
+      rows += fmt::format("{},Branch {},{}\n", region, row, FormatCents(amount));
+      cents += amount;
+    }
+  }
+
+  std::string rows;
+  int64_t cents = 0;
+};
+
+std::string FormatTotal(const std::string& labels, int64_t cents) {
+  return labels + "," + FormatCents(cents) + "\n";
+}
+
+// `total` is the only row between `above` and `below`.
+void ExpectRefusedTotal(const std::string& above, const std::string& total, const std::string& below,
+                        const std::string& columns = kColumns) {
+  SCOPED_TRACE(total);
+  const std::string content = kHeader + above + total + below;
+  EXPECT_THAT(ReadCsv(columns, content).substr(0, 500),
+              HasSubstr(fmt::format("line {} looks like a total", std::ranges::count(above, '\n') + 2)));
+  EXPECT_EQ(std::ranges::count(ReadCsv(columns, content, {.total_row = "keep"}), '\n') + 1,
+            std::ranges::count(content, '\n'));
+}
+
+TEST(CsvTotalsTest, RefusesATotalOrSubtotalWithAnyLabel) {
+  const Group north("North", 12);
+  const Group south("South", 15);
+  EXPECT_THAT(ReadCsv(kColumns, kHeader + north.rows + south.rows), Not(HasSubstr("t.csv")));
+  for (const std::string labels : {"Total,Total", "Bank,Yhteens\u00E4", "North,", ",", "All,All"}) {
+    for (const int rounding_error : {0, 2}) {
+      const std::string total = FormatTotal(labels, north.cents + south.cents + rounding_error);
+      ExpectRefusedTotal("", total, north.rows + south.rows);
+      ExpectRefusedTotal(north.rows, total, south.rows);
+      ExpectRefusedTotal(north.rows + south.rows, total, "");
+      ExpectRefusedTotal(north.rows, FormatTotal(labels, north.cents + rounding_error), south.rows);
+    }
+  }
+  for (const std::string type : {"DOUBLE", "FLOAT"})
+    ExpectRefusedTotal(north.rows, FormatTotal("North,Nord", north.cents), south.rows, "amount " + type);
+}
+
+TEST(CsvTotalsTest, RefusesMarkedSubtotalsOfSignedAmountsAboveOrBelowTheirGroups) {
+  const Group north("North", 12, true);
+  const Group south("South", 15, true);
+  for (const std::string name : {"", "Total EUR"}) {
+    const std::string first = FormatTotal("North," + name, north.cents);
+    const std::string second = FormatTotal("South," + name, south.cents);
+    ExpectRefusedTotal("", first, north.rows + second + south.rows);
+    ExpectRefusedTotal(north.rows, first, south.rows + second + Group("East", 10).rows);
+  }
+  ExpectRefusedTotal("", FormatTotal("Bank,Book", north.cents + south.cents), north.rows + south.rows);
+}
+
+TEST(CsvTotalsTest, RefusesTheTotalOfAnUnorderedRollup) {
+  const Group north("North", 12);
+  const Group south("South", 15);
+  ExpectRefusedTotal("", FormatTotal("ALL,ALL", north.cents + south.cents),
+                     north.rows + south.rows + FormatTotal("South,ALL", south.cents) +
+                         FormatTotal("North,ALL", north.cents));
+}
+
+TEST(CsvTotalsTest, RefusesASubtotalInALaterPartOfALargeFile) {
+  const Group north("North", 300'000);
+  ExpectRefusedTotal(north.rows, FormatTotal("North,Nord", north.cents), Group("South", 200'000).rows);
+}
+
+TEST(CsvTotalsTest, RefusesATotalOfSmallNumbers) {
+  ExpectRefusedTotal("", "Bank,Book,220\n", "a,a,10\na,b,20\na,c,30\na,d,40\na,e,50\na,f,70\n");
+  ExpectRefusedTotal("", "All,,9\n", "North,a,4\nNorth,b,5\nNorth,c,0\n");
+  ExpectRefusedTotal("North,a,4\nNorth,b,5\n", "Subtotal,x,77\n", Group("South", 10).rows);
+  EXPECT_THAT(ReadCsv(kColumns, "name,amount\nbank,17.55\nretail,1200.11\nAll,608.83\n"),
+              HasSubstr("line 4 looks like a total"));
+}
+
+TEST(CsvTotalsTest, StoresRowsThatOnlyResembleATotal) {
+  const std::string rows = Group("South", 10).rows;
+  for (const std::string first_rows :
+       {"North,a,100\nNorth,b,200\nNorth,c,300\nNorth,d,600\n", "Spain,Seguro Total,12.50\n",
+        "North,a,7.13\nNorth,b,-7.13\nNorth,c,2.57\nNorth,,2.57\nNorth,e,-5.14\n"})
+    EXPECT_THAT(ReadCsv(kColumns, fmt::format("{}{}{}", kHeader, first_rows, rows)), Not(HasSubstr("t.csv")))
+        << first_rows;
+  std::string content = "id,name,year\n";
+  for (int id = 1; id <= 20; ++id)
+    content += fmt::format("{},{},2026\n", id, id == 3 ? "Total Energies" : "a");
+  EXPECT_THAT(ReadCsv("id INTEGER, name VARCHAR, year INTEGER", content), Not(HasSubstr("t.csv")));
+}
+
+// A tenth of the rows have an empty field, and in every tenth file a tenth also have a word such as Total.
+TEST(CsvTotalsTest, RarelyFindsATotalAmongRandomNumbers) {
+  constexpr int kFileCount = 10'000;
+  std::mt19937_64 random(1);
+  const auto draw = [&](int64_t count) { return static_cast<int64_t>(random() % count); };
+  const auto draw_skewed = [&](int64_t count) {
+    const int64_t number = draw(count);
+    return number >> draw(10);
+  };
+  for (const auto& [name, draw_number] : std::vector<std::pair<std::string, std::function<int64_t()>>>{
+           {"ratings", [&] { return 1 + draw(5); }},
+           {"percentages", [&] { return 1 + draw(100); }},
+           {"counts", [&] { return draw_skewed(1000); }},
+           {"round amounts", [&] { return 500 * (1 + draw_skewed(100)); }},
+           {"amounts", [&] { return draw_skewed(10'000'000); }},
+           {"changes", [&] { return draw(41) - 20; }}}) {
+    for (const uint64_t row_count : {5, 10, 20, 200}) {
+      int refusal_count = 0;
+      for (int file = 0; file < kFileCount; ++file) {
+        MarkedRows marked_rows;
+        SumProfile profile;
+        for (uint64_t line_number = 1; line_number <= row_count; ++line_number) {
+          const int64_t kind = draw(10);
+          const std::string_view text = kind == 0 ? "" : kind == 1 && file % 10 == 0 ? "Total Energies" : "a";
+          const bool is_marked = marked_rows.AddRow({}, {.line_number = line_number, .fields = {{text}}});
+          profile.AddNumber(draw_number(), line_number, is_marked);
+        }
+        refusal_count += FindTotalRow(profile, marked_rows, kBigintType, /*needs_label=*/false) != 0 ? 1 : 0;
+      }
+      EXPECT_LE(refusal_count, kFileCount / 200) << name << " in " << row_count << " rows";
+    }
+  }
+}
+
+TEST(CsvTotalsTest, NeverSkipsATrailerThatRepeatsTheOnlyOtherNumber) {
+  EXPECT_THAT(ReadCsv(kColumns, "name,amount\nTruck,7\nTrailer,7\n", {.total_row = "skip"}),
+              HasSubstr("line 3 may be data"));
+}
+
+TEST(CsvTotalsTest, ReadsAControlValueInOneSpelling) {
+  const std::string columns = "name VARCHAR, amount DECIMAL(9,3)";
+  CsvFormat format{.decimal_separator = ".", .footer_line_count = 1, .control_total = "amount=^TRL (.*)"};
+  EXPECT_EQ(ReadCsv(columns, "name;amount\na;1.5\nTRL 1.500\n", format), "a|1.500\n");
+  EXPECT_THAT(ReadCsv(columns, "name;amount\na;1500\nTRL 1.500\n", format), HasSubstr("control total 1.500"));
+  format = {.footer_line_count = 1, .control_count = R"(^\((\S+))"};
+  EXPECT_THAT(ReadCsv(columns, "name;amount\na;1\nb;5\n(2,000 rows)\n", format),
+              HasSubstr("control count 2,000"));
+}
+
+}  // namespace
+}  // namespace tercet
