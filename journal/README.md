@@ -133,6 +133,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Standing approvals without probing](approvals_and_probing.md)
 - [A guard on shares and a term for detail, instead of a deny-list](detail_term.md)
+- [Why nothing on the guard's allow-list shows one row or one customer](guard_allow_list.md)
 - [Groups that are nearly rows, and sizes of one customer](row_level_check.md)
 - [Disclosure rules](disclosure_rules.md)
 - [Leads on privacy](privacy_leads.md)

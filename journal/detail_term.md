@@ -1,5 +1,7 @@
 # A guard on shares and a term for detail, instead of a deny-list
 
+The allow-list has since [shrunk](guard_allow_list.md).
+
 ## Problem
 
 The [row-level check](row_level_check.md) looked in a query's text for groups of one row. It grew to 6,983 lines, and each independent test found further phrasings that passed (bugs 101, 375, 477, 571, 572, 583).

@@ -35,6 +35,9 @@ struct CompileOptions {
   // The names of the queries that may show no detail: each gets the guard of lineage/aggregate_guard.h, or is
   // refused.
   std::set<std::string> guarded_queries;
+  // The names of the queries that log format 4, whose allow-lists were longer, accepted without
+  // `--allow-few-owners`. Each runs in a form of that time if that form can be protected, or is refused.
+  std::set<std::string> earlier_queries;
 };
 
 // A query that is unsupported, forbidden, over the limits, or reads a table part without a snapshot gets

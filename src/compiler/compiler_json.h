@@ -8,6 +8,7 @@ namespace tercet {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QueryText, name, sql)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CompileOptions, recipient, hash_seed, fingerprint_seed, partition_rows,
-                                   sort_divisor, disabled_passes, absent_owners, guarded_queries)
+                                   sort_divisor, disabled_passes, absent_owners, guarded_queries,
+                                   earlier_queries)
 
 }  // namespace tercet

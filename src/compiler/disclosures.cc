@@ -98,7 +98,8 @@ std::string DescribeGranularity(const Federation& federation, const OutputLineag
   for (const ColumnReference& column : lineage.grouping_columns) {
     const TableDefinition& table = federation.tables.at(column.table);
     if (table.is_public) continue;
-    (LeadsAnyKey(table.keys, column.column) ? entities : groups).insert(FormatColumnName(federation, column));
+    const bool is_key = LeadsAnyKey(table.keys, column.column) || IsLeadingIdentifier(federation, column);
+    (is_key ? entities : groups).insert(FormatColumnName(federation, column));
   }
   if (!entities.empty())
     return fmt::format("The answer can describe individuals: it has rows per {}.", fmt::join(entities, ", "));
@@ -173,8 +174,10 @@ std::string DescribeDetail(const std::string& detail, const std::string& recipie
   if (!detail.empty())
     return EscapeControlCharacters(fmt::format("The query needs --allow-detail: {}.", detail));
   return fmt::format(
-      "Unless all owners allow detail, the answer is withheld if a value rests on a single row, and {} "
-      "learns that.",
+      "Unless all owners allow detail, the answer is withheld if a value rests on a single row or on one "
+      "value "
+      "of a key, and {0} learns that. From that outcome or from a count, {0} can learn whether a row that it "
+      "can otherwise single out meets the query's conditions.",
       recipient);
 }
 

@@ -3,6 +3,11 @@
 from harness import OWNERS, SmallFederation, Tercet
 
 
+def find_second_amount(federation: SmallFederation) -> str:
+    query = federation.write_query("second", "SELECT amount FROM sales ORDER BY 1 DESC LIMIT 1 OFFSET 1")
+    return federation.compute_expected_csv(query).split()[-1]
+
+
 def test_single_values_need_the_term_of_every_owner(
     tercet: Tercet, running_federation: SmallFederation
 ) -> None:
@@ -11,7 +16,7 @@ def test_single_values_need_the_term_of_every_owner(
         running_federation.write_query("total", "SELECT sum(amount) AS total FROM sales"),
         running_federation.write_query(
             "one_sale",
-            "SELECT sum(amount) AS total FROM sales WHERE sale_id < 2 GROUP BY round(amount) ORDER BY 1",
+            f"SELECT sum(amount) AS total FROM sales WHERE amount > {find_second_amount(running_federation)}",
         ),
         running_federation.write_query("largest", "SELECT max(amount) AS largest FROM sales"),
     ]

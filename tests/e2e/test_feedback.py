@@ -221,7 +221,7 @@ def test_an_absent_owner_gets_no_part(register):
 
 
 def test_an_error_releases_no_row(register):
-    register.write_report(amount="amount::TINYINT")
+    register.write_report(amount="if(amount::TINYINT > 0, amount, 0)")
     register.approve_report()
     assert "out of range" in register.run_report("error", expected_exit_code=1).stderr
     result = register.tercet.run("fetch", "error", "--wait", "--as=east", "-o", "error", expected_exit_code=1)

@@ -14,10 +14,11 @@ using testing::HasSubstr;
 using Cases = std::vector<std::pair<ReleaseVerdict, std::string>>;
 
 std::vector<SqlResult> RunGuardedBatch(const TestFederation& federation,
-                                       const std::vector<std::string>& queries) {
+                                       const std::vector<std::string>& queries, bool was_accepted = false) {
   CompileOptions options;
   for (size_t index = 0; index < queries.size(); ++index)
     options.guarded_queries.insert("q" + std::to_string(index));
+  if (was_accepted) options.earlier_queries = options.guarded_queries;
   return RunSqlBatch(federation, federation.GetCatalog(), queries, options);
 }
 
@@ -29,24 +30,33 @@ ReleaseVerdict GetVerdict(const SqlResult& result) {
   return kWithheld;
 }
 
-// The recipient is c. `owners` share 60 loans, of which each customer has 3 and each currency 20. The
-// register has 4 customers per sector.
-void CheckCases(const std::vector<std::string>& owners, const std::string& loan_policy, const Cases& cases) {
+// The recipient is c. `owners` share 60 loans, of which each customer has 3 and each currency 20. Loan 7, of
+// customer 7, alone has a loss and no fee. `serial` and `holder` repeat the ID and the customer, but have few
+// values and are in no key, so a query may test them. The register has 4 customers per sector.
+void CheckCases(const std::vector<std::string>& owners, const std::string& loan_policy, const Cases& cases,
+                bool was_accepted = false) {
   SCOPED_TRACE(loan_policy);
   TestFederation federation(MakeFederation(
       R"(CREATE TABLE loans (bank INTEGER NOT NULL, id INTEGER NOT NULL, customer INTEGER NOT NULL,
-                             currency INTEGER NOT NULL, amount DECIMAL(12,2) NOT NULL, fee INTEGER, loss INTEGER NOT NULL);
+                             currency INTEGER NOT NULL, amount DECIMAL(12,2) NOT NULL, fee INTEGER,
+                             loss INTEGER NOT NULL, serial INTEGER NOT NULL, holder VARCHAR NOT NULL,
+                             paid BIGINT, rest INTEGER NOT NULL, opened DATE NOT NULL, guarantor VARCHAR);
          CREATE TABLE register (customer INTEGER NOT NULL, sector INTEGER NOT NULL, weight INTEGER NOT NULL);
          CREATE TABLE ratings (customer INTEGER NOT NULL, rating INTEGER NOT NULL);)",
       "[tables.register]\nowners = ['c']\nunique = [['customer']]\n"
       "[tables.ratings]\nowners = ['a']\nunique = [['customer']]\n"
-      "[tables.loans]\nkeys = [['customer']]\n" +
-          loan_policy));
+      "[tables.loans]\n" +
+          loan_policy + (loan_policy.find("keys") == std::string::npos ? "keys = [['customer']]\n" : "")));
   for (size_t index = 0; index < owners.size(); ++index) {
+    // `paid` is less than `amount` in all loans of currency 1, and NULL in loan 9, of currency 0. `rest` is
+    // the difference, but for loan 9.
     federation.AddQuery("loans", owners[index],
                         "SELECT range % " + std::to_string(owners.size()) +
                             " AS bank, range, range % 20, range % 3, 100 + range, "
-                            "nullif(range, 7) + 1, if(range = 7, 5, 0) FROM range(60) WHERE bank = " +
+                            "nullif(range, 7) + 1, if(range = 7, 5, 0), range, 'H' || range % 20, "
+                            "100 + nullif(range, 9) - if(range % 3 = 1, 50, 0), if(range % 3 = 1, 50, 0), "
+                            "DATE '2026-01-01' + range::INTEGER, if(range < 3, 'G', NULL) "
+                            "FROM range(60) WHERE bank = " +
                             std::to_string(index));
   }
   federation.AddQuery("register", "c", "SELECT range, range % 5, range FROM range(20)");
@@ -57,7 +67,7 @@ void CheckCases(const std::vector<std::string>& owners, const std::string& loan_
     queries.push_back(sql);
     released_queries.push_back(verdict == kReleased ? sql : "");
   }
-  const std::vector<SqlResult> results = RunGuardedBatch(federation, queries);
+  const std::vector<SqlResult> results = RunGuardedBatch(federation, queries, was_accepted);
   const std::vector<SqlResult> unguarded =
       RunSqlBatch(federation, federation.GetCatalog(), released_queries, {});
   for (size_t index = 0; index < cases.size(); ++index) {
@@ -75,76 +85,214 @@ void CheckAtOneOwnerAndOnShares(const Cases& cases, const std::string& policy = 
   CheckCases({"b", "a"}, "owners = ['b', 'a']\n" + policy, cases);
 }
 
-TEST(AggregateGuardTest, AGroupNeedsTwoRows) {
+TEST(AggregateGuardTest, PlainReportsAreReleased) {
   CheckAtOneOwnerAndOnShares({
       {kReleased,
        "SELECT currency, count(*), sum(amount), avg(fee), count(DISTINCT customer) FROM loans GROUP BY 1"},
-      {kReleased, "SELECT sum(amount) FROM loans WHERE id IN (7, 8)"},
-      {kReleased, "SELECT sum(amount) FROM loans WHERE id < 0"},
-      {kReleased, "SELECT count(*) FROM loans WHERE id = 7"},
-      {kReleased, "SELECT id = 7, sum(amount) FROM loans GROUP BY 1 HAVING count(*) >= 3"},
-      {kReleased, "FROM (SELECT id = 7, sum(amount), count(*) AS n FROM loans GROUP BY 1) WHERE 1 < n"},
-      {kReleased, "SELECT stddev(amount) FROM loans WHERE id < 3"},
-      {kWithheld, "SELECT stddev(amount) FROM loans WHERE id < 2"},
-      {kWithheld, "SELECT sum(amount) FROM loans WHERE id = 7"},
-      {kWithheld, "SELECT id = 7, sum(amount) FROM loans GROUP BY 1"},
-      {kWithheld, "SELECT id = 7 FROM loans GROUP BY 1 HAVING sum(amount) = 107"},
-      {kWithheld, "SELECT DISTINCT amount FROM loans"},
-      {kWithheld, "SELECT sum(loss) FROM loans"},
-      {kDetail, "SELECT customer, sum(amount) FROM loans GROUP BY 1"},
-      {kDetail, "SELECT max(amount) FROM loans"},
-      {kDetail, "SELECT median(amount) FROM loans"},
-      {kDetail, "SELECT DISTINCT sum(amount) OVER (PARTITION BY id) FROM loans"},
-      {kDetail, "SELECT sum(amount) FROM (FROM loans ORDER BY id LIMIT 1)"},
-      {kRefused, "SELECT amount FROM loans"},
+      {kReleased, "SELECT month(opened), currency, avg(amount) FROM loans WHERE serial < 59 GROUP BY ALL"},
+      {kReleased, "SELECT sum(amount), sum(fee), avg(rest), avg(serial) FROM loans"},
+      {kReleased, "SELECT sum(amount / 1000), avg(coalesce(fee, 0)), sum(-rest) FROM loans"},
+      {kReleased, "SELECT sum(amount) FROM loans WHERE amount BETWEEN 110 AND 150 AND currency IN (0, 1)"},
+      {kReleased, "SELECT sum(amount) FROM loans WHERE (fee IS NULL OR fee > 9) AND opened > '2026-01-09'"},
+      {kReleased, "SELECT sum(amount), sum(amount) FILTER (serial < 30), count_if(amount > 135) FROM loans"},
+      {kReleased,
+       "SELECT sum(late) / sum(amount) FROM (SELECT amount, if(fee > 40, amount, 0) AS late FROM loans)"},
+      {kReleased, "SELECT avg(if(currency = 1, 1, 0)), count(fee) FROM loans"},
+      {kReleased, "SELECT sum(amount) FROM loans GROUP BY amount > 130"},
+      {kReleased, "SELECT sum(amount) FROM loans WHERE serial < 0"},
   });
 }
 
-TEST(AggregateGuardTest, NoDifferenceOrWeightIsolatesARow) {
+TEST(AggregateGuardTest, AGroupNeedsTwoRows) {
+  const Cases cases = {
+      {kReleased, "SELECT sum(amount) FROM loans WHERE serial IN (7, 8)"},
+      {kReleased, "SELECT count(*) FROM loans WHERE serial = 7"},
+      {kWithheld, "SELECT sum(amount) FROM loans WHERE serial = 7"},
+      {kWithheld, "SELECT serial = 7, sum(amount) FROM loans GROUP BY 1"},
+      {kWithheld, "SELECT serial = 7 FROM loans GROUP BY 1 HAVING sum(amount) = 107"},
+      {kWithheld, "SELECT DISTINCT amount FROM loans"},
+      {kWithheld, "SELECT sum(loss) FROM loans"},
+      {kDetail, "SELECT max(amount) FROM loans"},
+      {kDetail, "SELECT median(amount) FROM loans"},
+      {kDetail, "SELECT stddev(amount) FROM loans WHERE serial < 2"},
+      {kDetail, "SELECT DISTINCT sum(amount) OVER (PARTITION BY id) FROM loans"},
+      {kDetail, "SELECT sum(amount) FROM (FROM loans ORDER BY id LIMIT 1)"},
+      {kRefused, "SELECT amount FROM loans"},
+  };
+  CheckAtOneOwnerAndOnShares(cases);
+  CheckAtOneOwnerAndOnShares(cases, "keys = []\n");
+}
+
+TEST(AggregateGuardTest, AGroupNeedsTwoCustomers) {
   CheckAtOneOwnerAndOnShares({
-      {kReleased, "SELECT sum(amount), sum(amount) FILTER (id < 30) FROM loans"},
-      {kReleased, "SELECT sum(CASE currency WHEN 0 THEN amount * 2 WHEN 1 THEN -amount END) FROM loans"},
-      {kReleased, "SELECT sum(greatest(amount - 130, 0)), count_if(amount > 130) FROM loans"},
-      {kWithheld, "SELECT sum(amount), sum(amount) FILTER (id <> 7) FROM loans"},
-      {kWithheld, "SELECT sum(amount) FILTER (id < 30), sum(amount) FILTER (id <= 30) FROM loans"},
-      {kWithheld, "SELECT sum(CASE WHEN id = 7 THEN amount ELSE 1000000 END) FROM loans"},
-      {kWithheld, "SELECT sum(amount * w) FROM (SELECT *, 1 + 999999 * (id = 7)::INTEGER AS w FROM loans)"},
-      {kWithheld, "SELECT sum(amount), sum(fee), sum(amount + fee) FROM loans"},
-      {kWithheld, "SELECT sum(amount), sum(amount + 0 * fee) FROM loans"},
-      {kWithheld, "SELECT sum(greatest(amount, 158)) FROM loans"},
-      {kWithheld, "SELECT count_if(id = 7 AND amount > 100) FROM loans"},
-      {kReleased, "SELECT sum(amount - id) FROM loans WHERE currency = 1 OR customer < 9"},
-      {kWithheld, "SELECT sum(amount) FROM loans WHERE id = 7 OR currency = 0"},
-      {kDetail, "SELECT sum(amount) FROM loans WHERE id = 7 OR amount = 100"},
-      {kDetail, "SELECT sum(amount) FROM loans WHERE NOT (id <> 7 AND amount <> 100)"},
-      {kDetail, "SELECT sum(amount) FILTER (if(id = 7, true, amount = 100)) FROM loans"},
-      {kDetail, "SELECT sum(amount) FROM loans GROUP BY id = 7 OR amount = 100"},
-      {kDetail, "SELECT sum(fee) FROM loans WHERE if(id = 8, 1, fee) IN (FROM range(2))"},
-      {kDetail, "SELECT sum(fee) FROM loans WHERE EXISTS (FROM range(2) WHERE range = fee OR id = 8)"},
-      {kDetail, "SELECT sum(fee) FILTER (if(id = 8, 1, fee) IN (FROM range(2))) FROM loans"},
-      {kDetail,
-       "SELECT sum(fee) FROM loans LEFT JOIN register r ON r.customer = fee WHERE if(id = 8, 1, weight) = 1"},
-      {kReleased, "SELECT sum(amount) FROM loans GROUP BY amount > 130"},
-      {kReleased, "SELECT sum(fee) FROM loans WHERE fee IN (FROM range(9))"},
-      {kReleased,
-       "SELECT sum(fee) FROM loans l JOIN register r ON r.customer = l.customer AND fee > 9 GROUP BY sector"},
-      {kWithheld, "SELECT sum(id - customer) FROM loans WHERE id <= 20"},
-      {kReleased, "SELECT sum(id + customer) FROM loans WHERE id <= 20"},
-      {kWithheld, "SELECT sum(id), sum(customer) FROM loans WHERE id <= 20"},
-      {kWithheld, "SELECT currency FROM loans GROUP BY 1 HAVING count(*) FILTER (id = 7) = 0"},
-      {kWithheld, "SELECT currency FROM loans GROUP BY 1 HAVING count(*) FILTER (id <> 7) >= 1000"},
-      {kWithheld, "SELECT currency FROM loans GROUP BY 1 HAVING count(CASE WHEN id <> 7 THEN 1 END) >= 1000"},
-      {kWithheld, "SELECT sum(abs(id - customer)) FROM loans WHERE id <= 20"},
-      {kWithheld, "SELECT sum(least(id, customer)), sum(id) FROM loans WHERE id <= 20"},
-      {kWithheld,
-       R"(SELECT currency FROM (SELECT currency, count(*) FILTER (id = 7) AS n FROM loans GROUP BY 1)
-          JOIN range(3) ON currency = range WHERE n = 0)"},
-      {kDetail, "SELECT sum(amount * loss) FROM loans"},
-      {kDetail, "SELECT sum(amount / (id - 6.999)) FROM loans"},
-      {kDetail, "SELECT sum(pow(amount, 50)) FROM loans"},
-      {kDetail, "SELECT (SELECT sum(amount) FROM loans) - (SELECT sum(amount) FROM loans WHERE id <> 7)"},
-      {kDetail, "SELECT id = 7 AS k, sum(amount) FROM loans GROUP BY ROLLUP (k) HAVING count(*) > 1"},
+      {kReleased, "SELECT sum(amount) FROM loans WHERE holder IN ('H7', 'H8')"},
+      {kWithheld, "SELECT sum(amount) FROM loans WHERE holder IN ('H7', 'none')"},
+      {kWithheld, "SELECT count(*) FROM loans WHERE holder = 'H7'"},
+      {kWithheld, "SELECT holder, sum(amount) FROM loans GROUP BY 1 HAVING count(*) >= 2"},
+      {kWithheld, "SELECT sum(amount), sum(amount) FILTER (holder <> 'H7') FROM loans"},
+      {kWithheld, "SELECT sum(rest) FROM loans WHERE serial IN (0, 1, 2, 3)"},
+      {kWithheld, "SELECT weight, sum(amount) FROM loans JOIN register USING (customer) GROUP BY 1"},
+      {kWithheld, "SELECT count(*) FROM loans JOIN register USING (customer) WHERE weight = 7"},
+      {kDetail, "SELECT customer, sum(amount) FROM loans GROUP BY 1"},
+      {kDetail, "SELECT r.customer, sum(amount) FROM loans l JOIN register r USING (customer) GROUP BY 1"},
+      {kDetail, "SELECT sum(amount) FROM loans WHERE customer IN (7, -1)"},
+      {kDetail, "SELECT sum(amount) FROM loans WHERE customer IN (FROM range(7, 8))"},
   });
+  // The join shows that `customer` names the rows of another private table.
+  CheckAtOneOwnerAndOnShares(
+      {{kReleased, "SELECT sector, sum(amount) FROM loans JOIN register USING (customer) GROUP BY 1"},
+       {kWithheld, "SELECT weight, sum(amount) FROM loans JOIN register USING (customer) GROUP BY 1"}},
+      "keys = []\n");
+}
+
+TEST(AggregateGuardTest, AStringNamesCustomersAcrossAJoin) {
+  const std::string joined = " FROM loans JOIN register USING (customer)";
+  CheckAtOneOwnerAndOnShares(
+      {{kReleased, "SELECT sector, sum(amount), sum(amount) FILTER (weight < 10)" + joined + " GROUP BY 1"},
+       {kReleased, "SELECT rating > 0, avg(amount) FROM loans JOIN ratings USING (customer) GROUP BY 1"},
+       {kWithheld, "SELECT sum(amount), sum(amount) FILTER (weight <> 7)" + joined},
+       {kWithheld, "SELECT sum(amount) FROM loans WHERE serial IN (7, 27)"}},
+      "keys = [['holder']]\n");
+}
+
+TEST(AggregateGuardTest, RowsWithoutAKeyBelongToOtherCustomers) {
+  CheckAtOneOwnerAndOnShares({{kReleased, "SELECT sum(amount) FROM loans WHERE guarantor IS NULL"},
+                              {kReleased, "SELECT sum(amount) FROM loans"},
+                              {kWithheld, "SELECT sum(amount) FROM loans WHERE guarantor IS NOT NULL"},
+                              {kWithheld, "SELECT sum(amount) FROM loans WHERE serial = 7"}},
+                             "keys = [['guarantor']]\n");
+}
+
+TEST(AggregateGuardTest, NoConditionTestsAKey) {
+  CheckAtOneOwnerAndOnShares(
+      {{kDetail, "SELECT count(*) FROM loans WHERE id IN (7, -1) AND amount > 100"},
+       {kDetail, "SELECT count(*) FROM loans WHERE id BETWEEN 7 AND 9 AND amount > 100"},
+       {kDetail, "SELECT count(*) FROM loans JOIN (SELECT 7 AS k) ON id = k WHERE amount > 100"},
+       {kDetail, "SELECT count_if(id = 7 AND amount > 100) FROM loans"},
+       {kDetail, "SELECT sum(amount), sum(amount) FILTER (id <> 7) FROM loans"},
+       {kReleased,
+        "SELECT sum(amount) FROM loans LEFT JOIN register r ON r.customer = id WHERE r.customer IS NULL"},
+       {kReleased,
+        "SELECT sum(amount) FROM loans LEFT JOIN register r ON r.customer = id GROUP BY r.customer IS NULL"}},
+      "unique = [['id']]\n");
+}
+
+TEST(AggregateGuardTest, ARemovedGroupWithholdsNothing) {
+  const std::string totals = "(SELECT loss, sum(amount) AS total, count(*) AS n FROM loans GROUP BY 1) t";
+  Cases cases = {
+      {kReleased, "FROM " + totals + " WHERE 1 < n"},
+      {kReleased, "FROM " + totals + " JOIN register ON loss = weight WHERE n >= 3"},
+      {kReleased, "FROM register JOIN " + totals + " ON loss = weight AND n >= 3"},
+      {kReleased, "FROM " + totals + " LEFT JOIN register ON loss = weight WHERE loss = 0"},
+      {kReleased, "FROM " + totals + " WHERE loss IN (SELECT sector FROM register)"},
+      {kReleased, "FROM " + totals + " WHERE loss NOT IN (FROM range(5, 9))"},
+      {kWithheld, "FROM " + totals + " WHERE loss IN (SELECT weight FROM register)"},
+      {kWithheld, "FROM " + totals + " WHERE total IN (SELECT weight FROM register)"},
+      {kWithheld, "FROM register LEFT JOIN " + totals + " ON loss = weight WHERE n IS NULL"},
+      {kWithheld, "FROM " + totals + " LEFT JOIN register ON loss = weight AND n >= 3"},
+      {kWithheld, "SELECT currency FROM loans GROUP BY 1 HAVING count(*) FILTER (serial = 7) = 0"},
+      {kWithheld, "SELECT loss FROM loans GROUP BY 1 HAVING count(*) FILTER (serial <> 7) >= 1000"},
+      {kWithheld, "SELECT loss FROM loans GROUP BY 1 HAVING count(if(serial <> 7, 1, NULL)) >= 1000"},
+      {kWithheld,
+       R"(SELECT currency FROM (SELECT currency, count(*) FILTER (serial = 7) AS n FROM loans GROUP BY 1)
+          JOIN range(3) ON currency = range WHERE n = 0)"},
+  };
+  for (const std::string count : {"count(*)", "count(1)", "count(amount)", "count(DISTINCT customer)"})
+    cases.emplace_back(kReleased, "SELECT loss, sum(amount) FROM loans GROUP BY 1 HAVING " + count + " >= 3");
+  CheckAtOneOwnerAndOnShares(cases);
+}
+
+TEST(AggregateGuardTest, NoDifferenceIsolatesARow) {
+  CheckAtOneOwnerAndOnShares({
+      {kWithheld, "SELECT sum(amount), sum(amount) FILTER (serial <> 7) FROM loans"},
+      {kWithheld, "SELECT sum(amount) FILTER (serial < 30), sum(amount) FILTER (serial <= 30) FROM loans"},
+      {kWithheld, "SELECT sum(amount), sum(x) FROM (SELECT *, if(serial <> 7, amount, 0) AS x FROM loans)"},
+      {kWithheld, "SELECT count_if(serial = 7 AND amount > 100) FROM loans"},
+      {kWithheld, "SELECT sum(amount), count(*) FILTER (amount < 159) FROM loans"},
+      {kWithheld, "SELECT sum(amount), sum(amount) FILTER (amount > 101 AND amount < 159) FROM loans"},
+      {kWithheld, "SELECT currency, sum(loss) FILTER (serial = 8) FROM loans WHERE loss = 0 GROUP BY 1"},
+      {kWithheld, "SELECT sum(id), sum(customer) FROM loans WHERE serial <= 20"},
+      {kReleased, "SELECT sum(amount), sum(paid) FROM loans"},
+      {kReleased, "SELECT sum(amount) FILTER (currency = 1), sum(paid) FILTER (currency = 1) FROM loans"},
+      {kWithheld, "SELECT sum(amount), sum(paid) FROM loans WHERE currency = 0"},
+      {kWithheld, "SELECT sum(amount) FILTER (currency = 0), sum(paid) FILTER (currency = 0) FROM loans"},
+      {kWithheld, "SELECT sum(amount), avg(paid), sum(paid) FILTER (currency = 1) FROM loans"},
+      {kWithheld, "SELECT sum(amount), sum(paid), sum(rest) FROM loans"},
+      {kDetail, "SELECT sum(amount), sum(paid), sum(rest), sum(fee), sum(serial) FROM loans"},
+      {kDetail, "SELECT (SELECT sum(amount) FROM loans) - (SELECT sum(amount) FROM loans WHERE serial <> 7)"},
+      {kDetail, "SELECT serial = 7 AS k, sum(amount) FROM loans GROUP BY ROLLUP (k) HAVING count(*) > 1"},
+  });
+}
+
+TEST(AggregateGuardTest, AnArgumentIsOneColumn) {
+  Cases cases;
+  for (const std::string call : {
+           "sum(loss + 1) - count(*)",
+           "avg(amount - paid + 1)",
+           "sum(loss + amount) - sum(amount)",
+           "sum((amount + 1e30 * (serial % 2)) - 1e30 * (serial % 2) + 1)",
+           "sum(CASE WHEN serial = 7 THEN amount ELSE 1000000 END)",
+           "sum(CASE currency WHEN 0 THEN amount * 2 WHEN 1 THEN -amount END)",
+           "sum(amount * (1 + 999999 * (serial = 7)::INTEGER))",
+           "sum(amount), sum(amount + 0 * fee)",
+           "sum(greatest(amount, 158))",
+           "sum(coalesce(fee, 1))",
+           "sum(abs(id - customer))",
+           "sum(least(id, customer)), sum(id)",
+           "sum(amount * loss)",
+           "sum(amount / (id - 6.999))",
+           "sum(pow(amount, 50))",
+           "sum(amount * 1e-320)",
+           "sum(amount / 1000 / 1000)",
+           "sum((amount / 316)::INTEGER)",
+           "sum(DISTINCT amount)",
+           "count(nullif(serial, 7))",
+           "count(if(serial = 7 AND amount > 100, NULL, 0))",
+           "bool_and(amount > 100)",
+       })
+    cases.emplace_back(kDetail, "SELECT " + call + " FROM loans");
+  CheckCases({"b"}, "owners = ['b']\n", cases);
+}
+
+TEST(AggregateGuardTest, AConditionOrALabelDependsOnOneColumn) {
+  Cases cases;
+  for (
+      const std::string sql : {
+          "SELECT sum(amount) FROM loans WHERE serial = 7 OR currency = 0",
+          "SELECT sum(amount) FROM loans WHERE serial = 7 OR amount = 100",
+          "SELECT sum(amount) FROM loans WHERE amount <= 100 OR amount > 158",
+          "SELECT sum(amount) FROM loans WHERE amount IN (100, 101, 159)",
+          "SELECT sum(amount) FROM loans WHERE amount % 59 = 41",
+          "SELECT sum(amount) FROM loans WHERE amount = paid",
+          "SELECT sum(amount) FROM loans WHERE NOT (serial <> 7 AND amount <> 100)",
+          "SELECT sum(amount) FILTER (if(serial = 7, true, amount = 100)) FROM loans",
+          "SELECT sum(amount) FROM loans GROUP BY serial = 7 OR amount = 100",
+          "SELECT sum(amount) FROM loans GROUP BY amount BETWEEN 101 AND 158",
+          "SELECT if(serial = 7, fee, serial // 2) FROM loans GROUP BY 1 HAVING count(*) >= 3",
+          "SELECT serial // 2, sum(amount) FROM loans GROUP BY 1",
+          "SELECT sum(fee) FROM loans WHERE fee IN (FROM range(9))",
+          "SELECT sum(fee) FROM loans WHERE if(serial = 8, 1, fee) IN (FROM range(2))",
+          "SELECT sum(fee) FROM loans WHERE EXISTS (FROM range(2) WHERE range = fee OR serial = 8)",
+          "SELECT sum(fee) FILTER (if(serial = 8, 1, fee) IN (FROM range(2))) FROM loans",
+          "SELECT sum(fee) FROM loans LEFT JOIN register r ON r.customer = fee WHERE weight = 1",
+          "SELECT count(weight) FROM loans l LEFT JOIN register r ON r.customer = l.customer AND fee > 9",
+          "SELECT count(*) FROM loans JOIN register USING (customer) WHERE fee > weight",
+          "SELECT weight FROM loans JOIN register r ON r.customer = serial AND sector = rest GROUP BY 1",
+          R"(SELECT if(a.weight = 7, b.weight, a.weight // 2) FROM loans JOIN register a ON a.customer = serial
+              JOIN register b ON b.customer = rest GROUP BY 1 HAVING count(*) >= 3)",
+      })
+    cases.emplace_back(kDetail, sql);
+  CheckCases({"b"}, "owners = ['b']\n", cases);
+}
+
+// The product overflows only where the query does not evaluate it.
+TEST(AggregateGuardTest, TheGuardAddsNoOverflow) {
+  const std::string joined = " FROM loans JOIN register USING (customer)";
+  CheckAtOneOwnerAndOnShares(
+      {{kReleased, "SELECT sum(if(weight < 9, if(weight * 200000000 > 500000000, amount, 0), 0))" + joined},
+       {kReleased, "SELECT sum(amount)" + joined + " WHERE if(weight < 9, weight * 200000000 > 5, true)"},
+       {kDetail, "SELECT sum(if(serial < 9, least(serial * 200000000, 5000), 0)) FROM loans"},
+       {kDetail, "SELECT sum(amount) FROM loans WHERE serial >= 9 OR serial * 200000000 > 5"}});
 }
 
 TEST(AggregateGuardTest, NoHiddenRowBreaksATie) {
@@ -158,7 +306,9 @@ TEST(AggregateGuardTest, NoHiddenRowBreaksATie) {
 
 TEST(AggregateGuardTest, AJoinCannotMultiplyARow) {
   CheckAtOneOwnerAndOnShares({
-      {kReleased, "SELECT sector, sum(amount * sector) FROM loans JOIN register USING (customer) GROUP BY 1"},
+      {kReleased, "SELECT sector * sum(amount) FROM loans JOIN register USING (customer) GROUP BY sector"},
+      {kReleased,
+       "SELECT sum(fee) FROM loans l JOIN register r ON r.customer = l.customer AND fee > 9 GROUP BY sector"},
       {kReleased, "SELECT sector, sum(amount) FROM loans LEFT JOIN register USING (customer) GROUP BY 1"},
       {kReleased, "SELECT sum(amount) FROM loans WHERE customer NOT IN (SELECT sector FROM register)"},
       {kReleased, "SELECT rating > 0, sum(amount) FROM loans JOIN ratings USING (customer) GROUP BY 1"},
@@ -194,10 +344,11 @@ TEST(AggregateGuardTest, LaterOperatorsKeepTheGuard) {
            "SELECT customer FROM register WHERE NOT EXISTS (FROM totals WHERE total < weight + 100)",
            "SELECT range, total FROM totals JOIN range(3) ON range = k",
        }) {
-    for (const auto& [verdict, group] : {std::pair(kReleased, "id < 7"), std::pair(kWithheld, "id = 7")}) {
-      cases.emplace_back(verdict, "WITH totals AS (SELECT (" + std::string(group) +
-                                      ")::INTEGER AS k, sum(amount) AS total FROM loans GROUP BY 1) " +
-                                      select);
+    for (const auto& [verdict, group] :
+         {std::pair(kReleased, "serial < 7"), std::pair(kWithheld, "serial = 7")}) {
+      cases.emplace_back(verdict, "WITH totals AS (SELECT b::INTEGER AS k, total FROM (SELECT " +
+                                      std::string(group) +
+                                      " AS b, sum(amount) AS total FROM loans GROUP BY 1)) " + select);
     }
   }
   CheckAtOneOwnerAndOnShares(cases);
@@ -205,20 +356,19 @@ TEST(AggregateGuardTest, LaterOperatorsKeepTheGuard) {
 
 TEST(AggregateGuardTest, AGroupThatADisclosureRuleRemovesWithholdsNothing) {
   CheckAtOneOwnerAndOnShares(
-      {{kReleased, "SELECT amount = 107, sum(amount) FROM loans GROUP BY 1"},
+      {{kReleased, "SELECT serial = 7, sum(amount) FROM loans GROUP BY 1"},
        {kReleased, "SELECT sector, sum(amount) FROM loans JOIN register USING (customer) GROUP BY 1"},
-       {kDetail, "SELECT currency, sum(amount) FILTER (id = 7) FROM loans GROUP BY 1"},
-       {kDetail, "SELECT sum(amount), sum(amount) FILTER (id <> 7) FROM loans"}},
+       {kDetail, "SELECT currency, sum(amount) FILTER (serial = 7) FROM loans GROUP BY 1"},
+       {kDetail, "SELECT sum(amount), sum(amount) FILTER (serial <> 7) FROM loans"}},
       "disclosure_rules.customer = { min_count = 3 }\n");
 }
 
 TEST(AggregateGuardTest, TheRecipientsOwnRowsHideNothing) {
-  CheckCases(
-      {"c", "b"}, "owners = ['c', 'b']\nowner_column = { name = 'bank', values = { c = 0, b = 1 } }\n",
-      {{kReleased, "SELECT sum(amount) FROM loans WHERE id < 4"},
-       {kReleased, "SELECT sum(amount) FROM loans WHERE id = 2"},
-       {kWithheld, "SELECT currency FROM loans WHERE bank * id IN (0, 7) GROUP BY 1 HAVING count(*) = 10"},
-       {kWithheld, "SELECT sum(amount) FROM loans WHERE id < 3"}});
+  CheckCases({"c", "b"}, "owners = ['c', 'b']\nowner_column = { name = 'bank', values = { c = 0, b = 1 } }\n",
+             {{kReleased, "SELECT sum(amount) FROM loans WHERE id < 4"},
+              {kReleased, "SELECT sum(amount) FROM loans WHERE id = 2"},
+              {kWithheld, "SELECT currency FROM loans WHERE id IN (1, 4, 10) GROUP BY 1 HAVING count(*) > 9"},
+              {kWithheld, "SELECT sum(amount) FROM loans WHERE id < 3"}});
   CheckCases({"c", "b"}, "owners = ['c', 'b']\n", {{kDetail, "SELECT sum(amount) FROM loans"}});
 }
 

@@ -235,7 +235,8 @@ TEST(FeedbackReportTest, FindsTheMinimumOfOtherOwners) {
        "WINDOW w AS (PARTITION BY borrower) QUALIFY count(*) FILTER (debt <> 0) OVER w >= 3",
        false},
       {format_total("avg(coalesce(amount, 0) - stage)", "", "loans WHERE coalesce(amount, 0) - stage > 0"),
-       false},
+       true},
+      {format_total("avg(coalesce(amount, 0))"), false},
       {format_total("sum(amount) FILTER (stage = 2)", stage_minimum), false},
       {format_total("sum(CASE WHEN stage = 2 THEN amount ELSE 0 END)", stage_minimum), false},
       {format_total("count_if(stage = 2)", stage_minimum), false},
@@ -266,6 +267,18 @@ TEST(FeedbackReportTest, FindsTheMinimumOfOtherOwners) {
        true}};
   for (const auto& [sql, has_few_owners] : cases)
     EXPECT_EQ(CompileFewOwnersCause(sql).has_value(), has_few_owners) << sql;
+}
+
+TEST(FeedbackReportTest, ASubtotalIsOneColumnThatIsNoKey) {
+  const auto format_report = [](const std::string& subtotal) {
+    return FormatTotals("sum(x)", "(SELECT bank, borrower, " + subtotal + " AS x FROM loans GROUP BY 1, 2)",
+                        "count(*) FILTER (x <> 0) >= 3");
+  };
+  EXPECT_EQ(CompileFewOwnersCause(format_report("sum(if(stage = 2, amount, 0))")), std::nullopt);
+  for (const char* subtotal : {"sum(amount) + borrower", "sum(amount + borrower)", "sum(borrower)",
+                               "sum(amount) - sum(stage)", "sum(amount) * 2", "sum(coalesce(amount, 1))"})
+    EXPECT_THAT(CompileFewOwnersCause(format_report(subtotal)), Optional(HasSubstr("one column")))
+        << subtotal;
 }
 
 TEST(FeedbackReportTest, RefusesOtherShapes) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "compiler/lineage/column_cardinality.h"
 #include "compiler/lineage/literals.h"
 #include "plan/column_definitions.h"
 #include "plan/expression_traits.h"
@@ -363,7 +364,12 @@ std::vector<ExpressionPtr> ContributorTests::ListSelections(bool includes_exclus
   for (const Test& test : tests_) {
     if (!includes_exclusions && exclusions_.contains(test.predicate)) continue;
     const LeafColumns columns = TraceValue(test.predicate);
-    const auto is_identifier = [&](const LeafColumn& column) { return identifiers_.contains(column); };
+    // Another key of the table, such as a name, can exclude a contributor too.
+    const auto is_identifier = [&](const LeafColumn& column) {
+      return identifiers_.contains(column) ||
+             (includes_exclusions && column.leaf == scan_ &&
+              IsLeadingIdentifier(federation_, {FindTable(scan_)->name, column.index}));
+    };
     const auto is_stored = [&](const LeafColumn& column) { return FindTable(column.leaf) != nullptr; };
     if (std::ranges::none_of(columns, is_identifier) ||
         (GetColumns(test.predicate).size() > 1 && std::ranges::count_if(columns, is_stored) > 1) ||

@@ -9,6 +9,7 @@
 #include "common/error.h"
 #include "compiler/import/contributor_column.h"
 #include "compiler/import/contributor_tests.h"
+#include "compiler/import/rule_totals.h"
 #include "plan/analysis/declared_errors.h"
 #include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
@@ -166,6 +167,14 @@ class RuleRewriter {
     DisclosureRule rule;
     ContributorPlan rows;
     ContributorTests tests;
+    size_t scan_index = 0;  // among the ruled scans below the aggregate
+  };
+
+  // `predicates` split a group into cells, one for each combination of their results. In each cell, the rows
+  // that satisfy one of `contributions` need enough contributors, or none.
+  struct CellTests {
+    std::vector<ExpressionPtr> predicates;
+    std::vector<ExpressionPtr> contributions;
   };
 
   const TableDefinition& GetTable(const PlanPtr& scan) const {
@@ -213,7 +222,7 @@ class RuleRewriter {
           uses.push_back({&table, rule,
                           AddContributorColumn(input, scan, rule.column, tests.ListEntityCandidates(),
                                                federation_, next_id_),
-                          tests});
+                          tests, index});
           uses.back().tests.AddJoinedColumns(uses.back().rows);
           input = uses.back().rows.plan;
         } catch (const UserError& error) {
@@ -228,13 +237,24 @@ class RuleRewriter {
     }
     PlanPtr result = ReplaceInputs(plan, {input});
     for (const RuleUse& use : uses) {
-      result = KeepGroups(result, CopyWithFreshIds(FindPassingGroups(aggregate, input, use), next_id_),
-                          aggregate.groups.size());
-      CheckContributorTests(plan, use);
-      if (const PlanPtr passed = FindGroupsWithLargeCells(aggregate, input, use))
+      const auto keep_groups = [&](const PlanPtr& passed) {
         result = KeepGroups(result, CopyWithFreshIds(passed, next_id_), aggregate.groups.size());
+      };
+      const RuleTotals totals = FindTotals(aggregate, input, use);
+      keep_groups(FindPassingGroups(aggregate, totals, use));
+      CheckContributorTests(plan, use);
+      for (const CellTests& cells : ListCellTests(aggregate, totals, use))
+        keep_groups(FindGroupsWithLargeCells(aggregate.groups, totals.input, use, cells));
     }
     return result;
+  }
+
+  RuleTotals FindTotals(const Aggregate& aggregate, const PlanPtr& input, const RuleUse& use) const {
+    try {
+      return ListRuleTotals(aggregate, input, ListRuledScans(input, federation_).at(use.scan_index));
+    } catch (const UserError& error) {
+      RefuseUnderRule(*use.table, use.rule, error.what());
+    }
   }
 
   // Also compares `use` with the occurrences of its table that were checked before.
@@ -293,10 +313,10 @@ class RuleRewriter {
     return has_shared_groups;
   }
 
-  // The predicates on the contributor in the calls of `aggregate` split a group into cells, one for each
-  // combination of their results. Differences between calls or groups give a cell's total, so each cell needs
-  // enough contributors. Null if there can be no such difference.
-  PlanPtr FindGroupsWithLargeCells(const Aggregate& aggregate, const PlanPtr& input, const RuleUse& use) {
+  // The predicates on the contributor in the calls of `aggregate`, if differences between calls or groups can
+  // give the total of one of their cells.
+  static std::vector<ExpressionPtr> ListContributorPredicates(const Aggregate& aggregate,
+                                                              const RuleUse& use) {
     std::vector<ExpressionPtr> predicates;
     bool has_difference = false;
     for (const AggregateCall& call : aggregate.calls) {
@@ -309,21 +329,55 @@ class RuleRewriter {
         has_difference |= use.tests.ReadsSeries(predicate);
       }
     }
-    if (predicates.size() < (has_difference ? 1 : 2)) return nullptr;
-    std::vector<ExpressionPtr> groups = aggregate.groups;
-    for (const ExpressionPtr& predicate : predicates)
-      groups.push_back(MakePredicate(Function::kCoalesce, {predicate, MakeBoolean(false)}));
+    if (predicates.size() < (has_difference ? 1 : 2)) return {};
+    for (ExpressionPtr& predicate : predicates)
+      predicate = MakePredicate(Function::kCoalesce, {predicate, MakeBoolean(false)});
+    return predicates;
+  }
+
+  static std::vector<CellTests> ListCellTests(const Aggregate& aggregate, const RuleTotals& totals,
+                                              const RuleUse& use) {
+    std::vector<CellTests> tests;
+    const auto add_test = [&](const std::vector<ExpressionPtr>& predicates,
+                              const ExpressionPtr& contribution) {
+      if (predicates.empty()) return;
+      auto test = std::ranges::find_if(tests, [&](const CellTests& other) {
+        return std::ranges::is_permutation(other.predicates, predicates, AreEqual);
+      });
+      if (test == tests.end()) test = tests.insert(test, {predicates});
+      FindOrAppend(test->contributions, contribution);
+    };
+    add_test(ListContributorPredicates(aggregate, use), MakeBoolean(true));
+    for (const Division& division : totals.divisions)
+      add_test(division.predicates, division.MakeContribution());
+    return tests;
+  }
+
+  PlanPtr FindGroupsWithLargeCells(std::vector<ExpressionPtr> groups, const PlanPtr& input,
+                                   const RuleUse& use, const CellTests& tests) {
+    const size_t group_count = groups.size();
+    std::ranges::copy(tests.predicates, std::back_inserter(groups));
     groups.push_back(MakeColumn(use.rows.column));
-    const AggregateBuilder contributors(groups, next_id_);
+    AggregateBuilder contributors(groups, next_id_);
     AggregateBuilder cells(contributors.ListFirstOutputs(groups.size() - 1), next_id_);
-    const ExpressionPtr count =
-        cells.AddCall({Function::kCount, {contributors.ListFirstOutputs(groups.size()).back()}}, kBigintType);
-    AggregateBuilder totals(cells.ListFirstOutputs(aggregate.groups.size()), next_id_);
-    const ExpressionPtr is_small =
-        MakeConjunction({CompareCount(Function::kGreater, count, 0),
-                         CompareCount(Function::kLess, count, GetMinBranchCount(use.rule))});
-    const ExpressionPtr small_count =
-        totals.AddCall({.function = Function::kCountStar, .filter = is_small}, kBigintType);
+    std::vector<ExpressionPtr> is_small;
+    for (const ExpressionPtr& contribution : tests.contributions) {
+      AggregateCall call{Function::kCount, {contributors.ListFirstOutputs(groups.size()).back()}};
+      if (!IsConstant(contribution, 1)) {
+        const ExpressionPtr row_count =
+            contributors.AddCall({.function = Function::kCountStar, .filter = contribution}, kBigintType);
+        call.filter = CompareCount(Function::kGreater, row_count, 0);
+      }
+      const ExpressionPtr count = cells.AddCall(std::move(call), kBigintType);
+      is_small.push_back(
+          MakeConjunction({CompareCount(Function::kGreater, count, 0),
+                           CompareCount(Function::kLess, count, GetMinBranchCount(use.rule))}));
+    }
+    AggregateBuilder totals(cells.ListFirstOutputs(group_count), next_id_);
+    const ExpressionPtr small_count = totals.AddCall(
+        {.function = Function::kCountStar,
+         .filter = is_small.size() == 1 ? is_small[0] : MakePredicate(Function::kOr, is_small)},
+        kBigintType);
     return MakeFilter(totals.BuildNode(cells.BuildNode(contributors.BuildNode(input))),
                       CompareCount(Function::kEqual, small_count, 0));
   }
@@ -337,7 +391,8 @@ class RuleRewriter {
     return MakeJoin(JoinType::kSemi, rows, passed, MakeConjunction(std::move(equalities)));
   }
 
-  PlanPtr FindPassingGroups(const Aggregate& aggregate, const PlanPtr& input, const RuleUse& use) {
+  PlanPtr FindPassingGroups(const Aggregate& aggregate, const RuleTotals& implied, const RuleUse& use) {
+    const PlanPtr& input = implied.input;
     const DisclosureRule& rule = use.rule;
     const bool shows_absence = use.rows.CanGroupsShowAbsence(aggregate.groups);
     std::vector<ExpressionPtr> groups = aggregate.groups;
@@ -387,6 +442,14 @@ class RuleRewriter {
         tests.push_back(MakePredicate(Function::kOr, {CompareCount(Function::kGreaterEqual, count, min_count),
                                                       CompareCount(Function::kEqual, count, 0)}));
       }
+    }
+    for (const Division& division : implied.divisions) {
+      if (division.predicates.empty() && rule.min_count > 1)
+        FindOrAppend(conditions, division.MakeContribution());
+    }
+    for (const AggregateCall& call : implied.term_sums) {
+      if (rule.max_percent < 100)
+        tests.push_back(TestDominance(call, use, has_contributor, contributors, totals));
     }
     for (const ExpressionPtr& condition : std::span(conditions).subspan(1)) {
       const ExpressionPtr row_count =

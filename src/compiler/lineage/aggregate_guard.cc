@@ -4,13 +4,14 @@
 
 #include <algorithm>
 
+#include "compiler/lineage/cell_counter.h"
 #include "compiler/lineage/cells.h"
-#include "compiler/lineage/column_cardinality.h"
+#include "compiler/lineage/earlier_cells.h"
 #include "compiler/lineage/literals.h"
 #include "compiler/lineage/release_policy.h"
+#include "compiler/lineage/summand.h"
 #include "plan/analysis/overflow.h"
 #include "plan/canonical_plan.h"
-#include "plan/column_definitions.h"
 #include "plan/expression_traits.h"
 #include "plan/substitution_size.h"
 #include "plan/withheld_answer.h"
@@ -18,11 +19,27 @@
 namespace tercet {
 namespace {
 
+// The semi or anti join with rows that are not hidden, by `condition`.
+struct ExistenceTest {
+  PlanPtr rows;
+  ExpressionPtr condition;
+  bool is_negated = false;
+};
+
+// What a row must satisfy to affect the answer.
+struct RowConditions {
+  std::vector<ExpressionPtr> conjuncts;
+  std::vector<ExistenceTest> existence_tests;
+};
+
 class GuardRewriter {
  public:
   GuardRewriter(const std::set<std::string>& hidden_tables, const std::string& recipient,
-                PlanAnalyzer& analyzer)
-      : hidden_tables_(hidden_tables), recipient_(recipient), analyzer_(analyzer) {}
+                PlanAnalyzer& analyzer, bool was_accepted)
+      : hidden_tables_(hidden_tables),
+        recipient_(recipient),
+        analyzer_(analyzer),
+        was_accepted_(was_accepted) {}
 
   PlanPtr RewriteQuery(const PlanPtr& root) {
     // The second copy defines each redefined column once.
@@ -30,36 +47,97 @@ class GuardRewriter {
   }
 
  private:
-  // Only the rows of `plan` that satisfy `conditions` affect the answer.
-  PlanPtr RewriteNode(const PlanPtr& plan, std::vector<ExpressionPtr> conditions) {
+  PlanPtr RewriteNode(const PlanPtr& plan, RowConditions conditions) {
     if (const auto* scan = plan->GetIf<Scan>(); scan != nullptr && hidden_tables_.contains(scan->table))
       throw DetailError(fmt::format("it reads {} outside of an aggregate", scan->table));
-    if (IsHiddenAggregate(plan)) {
-      std::vector<ExpressionPtr> violations;
-      const PlanPtr counted = AddCounts(plan, violations, conditions);
-      if (violations.empty()) return plan;
-      conditions.push_back(violations.size() == 1 ? violations[0] : MakePredicate(Function::kOr, violations));
-      const ExpressionPtr is_violated = MakeConjunction(std::move(conditions));
-      // DuckDB may evaluate a later filter first, so each result also raises the error wherever it is read.
-      Substitution results;
-      for (const auto& [call, column] : ListCalls(FindAggregate(plan)))
-        results[column.id] = MakeErrorGuard(is_violated, MakeColumn(column), kWithheldMessage);
-      return RedefineColumns(
-          MakeFilter(counted, MakeErrorGuard(is_violated, MakeBoolean(true), kWithheldMessage)),
-          plan->columns, results);
-    }
+    if (IsHiddenAggregate(plan)) return RewriteAggregate(plan, std::move(conditions));
+    if (const auto* join = plan->GetIf<Join>()) return RewriteJoin(plan, *join, conditions);
+    std::vector<ExpressionPtr>& conjuncts = conditions.conjuncts;
     if (const auto* filter = plan->GetIf<Filter>()) {
-      for (const ExpressionPtr& conjunct : SplitConjunction(filter->predicate)) {
-        if (CanRelocate(conjunct) && !CanRaiseError(conjunct, plan->inputs[0], analyzer_))
-          conditions.push_back(conjunct);
-      }
-    } else if (plan->GetIf<Project>() != nullptr && CanSubstitute(conditions, GetDefinitions(plan))) {
-      for (ExpressionPtr& condition : conditions) condition = Substitute(condition, GetDefinitions(plan));
-      std::erase_if(conditions, std::not_fn(CanRelocate));
+      for (const ExpressionPtr& conjunct : SplitConjunction(filter->predicate))
+        AddCondition(conjunct, plan->inputs[0], conjuncts);
+    } else if (plan->GetIf<Project>() != nullptr && CanSubstitute(conjuncts, GetDefinitions(plan))) {
+      const Substitution definitions = GetDefinitions(plan);
+      for (ExpressionPtr& conjunct : conjuncts) conjunct = Substitute(conjunct, definitions);
+      std::erase_if(conjuncts, std::not_fn(CanRelocate));
+      for (ExistenceTest& test : conditions.existence_tests)
+        test.condition = Substitute(test.condition, definitions);
+      std::erase_if(conditions.existence_tests,
+                    [](const ExistenceTest& test) { return !CanRelocate(test.condition); });
     } else {
-      conditions.clear();
+      conditions = {};
     }
     return MapInputs(plan, [&](const PlanPtr& input) { return RewriteNode(input, conditions); });
+  }
+
+  PlanPtr RewriteAggregate(const PlanPtr& plan, RowConditions conditions) {
+    std::vector<ExpressionPtr> violations;
+    PlanPtr counted = AddCounts(plan, violations, conditions.conjuncts);
+    if (violations.empty()) return plan;
+    for (const auto& [rows, condition, is_negated] : conditions.existence_tests) {
+      ColumnSet columns = ListLabels(FindAggregate(plan));
+      columns.merge(GetColumns(rows));
+      if (!ReadsOnly(condition, columns) ||
+          CanRaiseError(condition, MakeJoin(JoinType::kInner, plan, rows, MakeBoolean(true)), analyzer_))
+        continue;
+      const PlanPtr copy = CopyWithFreshIds(rows, next_id_);
+      const PlanColumn mark{next_id_++, kBooleanType};
+      counted = MakeJoin(JoinType::kMark, counted, copy, Substitute(condition, MapColumnsByIndex(rows, copy)),
+                         mark);
+      conditions.conjuncts.push_back(is_negated ? MakePredicate(Function::kNot, {MakeColumn(mark)})
+                                                : MakeColumn(mark));
+    }
+    conditions.conjuncts.push_back(violations.size() == 1 ? violations[0]
+                                                          : MakePredicate(Function::kOr, violations));
+    const ExpressionPtr is_violated = MakeConjunction(std::move(conditions.conjuncts));
+    // DuckDB may evaluate a later filter first, so each result also raises the error wherever it is read.
+    Substitution results;
+    for (const auto& [call, column] : ListCalls(FindAggregate(plan)))
+      results[column.id] = MakeErrorGuard(is_violated, MakeColumn(column), kWithheldMessage);
+    return RedefineColumns(
+        MakeFilter(counted, MakeErrorGuard(is_violated, MakeBoolean(true), kWithheldMessage)), plan->columns,
+        results);
+  }
+
+  // An input keeps the conditions on its own columns, unless the absence of its rows shows in the output.
+  PlanPtr RewriteJoin(const PlanPtr& plan, const Join& join, const RowConditions& conditions) {
+    std::vector<PlanPtr> inputs = plan->inputs;
+    for (size_t index = 0; index < inputs.size(); ++index) {
+      const ColumnSet columns = GetColumns(inputs[index]);
+      const bool is_preserved = index == 0 ? join.type != JoinType::kFull : join.type == JoinType::kInner;
+      RowConditions kept = is_preserved ? conditions : RowConditions();
+      std::erase_if(kept.conjuncts,
+                    [&](const ExpressionPtr& conjunct) { return !ReadsOnly(conjunct, columns); });
+      for (const ExpressionPtr& conjunct : SplitConjunction(join.condition)) {
+        if (join.type == JoinType::kInner && ReadsOnly(conjunct, columns))
+          AddCondition(conjunct, inputs[index], kept.conjuncts);
+      }
+      if (index == 0 && (join.type == JoinType::kSemi || join.type == JoinType::kAnti) &&
+          CanRelocate(join.condition) && CanCopyRows(inputs[1]))
+        kept.existence_tests.push_back({inputs[1], join.condition, join.type == JoinType::kAnti});
+      inputs[index] = RewriteNode(inputs[index], std::move(kept));
+    }
+    return ReplaceInputs(plan, std::move(inputs));
+  }
+
+  // Whether `plan` has no hidden rows, and no ties that a copy could break differently.
+  bool CanCopyRows(const PlanPtr& plan) const {
+    return ListHiddenScans(plan, hidden_tables_).empty() &&
+           std::ranges::none_of(ListNodes(plan), [](const PlanPtr& node) {
+             return node->GetIf<Window>() != nullptr || node->GetIf<Sort>() != nullptr;
+           });
+  }
+
+  static ColumnSet ListLabels(const PlanPtr& aggregate) {
+    ColumnSet labels = GetColumns(aggregate);
+    for (const auto& [call, column] : ListCalls(aggregate)) labels.erase(column.id);
+    return labels;
+  }
+
+  // The guard evaluates each condition in all groups.
+  void AddCondition(const ExpressionPtr& conjunct, const PlanPtr& input,
+                    std::vector<ExpressionPtr>& conditions) {
+    if (CanRelocate(conjunct) && !CanRaiseError(conjunct, input, analyzer_)) conditions.push_back(conjunct);
   }
 
   static PlanPtr FindAggregate(const PlanPtr& plan) {
@@ -97,31 +175,43 @@ class GuardRewriter {
                .contains(*ListHiddenScans(plan->inputs[0], hidden_tables_).begin());
   }
 
-  // Appends the row count of each cell to the outputs of `plan`, and its test to `violations`. Keeps the
+  // Appends the calls that count each cell to `plan`, and their tests to `violations`. Keeps the
   // `conditions` that exempt the groups that they remove.
   PlanPtr AddCounts(const PlanPtr& plan, std::vector<ExpressionPtr>& violations,
                     std::vector<ExpressionPtr>& conditions, bool has_rule = false) {
     if (plan->GetIf<Join>() != nullptr)
       return ReplaceInputs(
           plan, {AddCounts(plan->inputs[0], violations, conditions, /*has_rule=*/true), plan->inputs[1]});
-    Aggregate aggregate = std::get<Aggregate>(plan->op);
-    const SummedRows rows = TraceSummedRows(plan->inputs[0], hidden_tables_, recipient_, analyzer_, next_id_);
-    CheckGroups(aggregate, rows);
+    const auto& aggregate = std::get<Aggregate>(plan->op);
+    SummedRows rows = TraceSummedRows(plan->inputs[0], hidden_tables_, recipient_, analyzer_, next_id_);
+    const Cells cells = FindCells(aggregate, rows, has_rule);
     std::erase_if(conditions,
                   [&](const ExpressionPtr& condition) { return !ExemptsGroups(condition, plan, rows); });
-    std::vector<PlanColumn> columns = plan->columns;
-    for (const Cell& cell : ListCells(aggregate, rows, analyzer_)) {
-      if (has_rule && cell.is_chosen)
-        throw DetailError("a condition can make a disclosure rule remove the group of one chosen row");
-      for (const HiddenSource& source : rows.sources) {
-        aggregate.calls.push_back(MakeCount(cell.conjuncts, source));
-        const ExpressionPtr count = MakeColumn(columns.emplace_back(next_id_++, kBigintType));
-        for (int row_count = 1; row_count < cell.min_row_count; ++row_count)
-          violations.push_back(
-              MakePredicate(Function::kEqual, {count, MakeConstant(BigInt(row_count), kBigintType)}));
-      }
+    // To withhold a lone count(*) of 1 would tell the recipient just that. A greater one can be a customer's.
+    const bool is_lone_count =
+        aggregate.calls.size() == 1 && GetExpressions(aggregate).empty() && rows.matches.empty();
+    CellCounter counter(plan, rows.plan, analyzer_, next_id_);
+    for (HiddenSource& source : rows.sources) {
+      std::ranges::set_intersection(cells.undeclared_keys, source.columns,
+                                    std::inserter(source.entity_columns, source.entity_columns.end()));
+      if (is_lone_count && source.entity_columns.empty()) return plan;
+      for (const ExpressionPtr& cell : cells.predicates)
+        counter.AppendViolations(cell, source, cells.has_variance, violations);
     }
-    return MakeNode(std::move(aggregate), {rows.plan}, std::move(columns));
+    if (is_lone_count) conditions.push_back(counter.CompareCount(Function::kGreater, MakeBoolean(true), 1));
+    return counter.BuildNode();
+  }
+
+  Cells FindCells(const Aggregate& aggregate, const SummedRows& rows, bool has_rule) const {
+    try {
+      Cells cells = ListCells(aggregate, rows, analyzer_.GetCatalog(), recipient_);
+      if (has_rule && cells.has_conditions)
+        throw DetailError("a condition can make a disclosure rule remove the group of one chosen row");
+      return cells;
+    } catch (const DetailError&) {
+      if (!was_accepted_) throw;
+      return ListEarlierCells(aggregate, rows, analyzer_.GetCatalog());
+    }
   }
 
   // A group's absence is part of the answer, so a single row must not decide it, as it does under
@@ -129,13 +219,12 @@ class GuardRewriter {
   // are safe.
   static bool ExemptsGroups(const ExpressionPtr& condition, const PlanPtr& aggregate,
                             const SummedRows& rows) {
-    ColumnSet labels = GetColumns(aggregate);
     ColumnSet counts;
     for (const auto& [call, column] : ListCalls(aggregate)) {
-      labels.erase(column.id);
-      if (call.function == Function::kCountStar && !call.filter) counts.insert(column.id);
+      if (IsCount(call) && ListSummands(call, rows.definitions, rows.measures).front().conditions.empty())
+        counts.insert(column.id);
     }
-    if (ReadsOnly(condition, labels)) return true;
+    if (ReadsOnly(condition, ListLabels(aggregate))) return true;
     if (IsCallOf(condition, {Function::kLess, Function::kLessEqual}))
       return ExemptsGroups(MirrorComparison(condition), aggregate, rows);
     const auto has_own_rows = [](const HiddenSource& source) { return source.is_foreign != nullptr; };
@@ -146,61 +235,17 @@ class GuardRewriter {
            FindLiteralNumber(condition->arguments[1]) >= (condition->function == Function::kGreater ? 1 : 2);
   }
 
-  static AggregateCall MakeCount(std::vector<ExpressionPtr> conjuncts, const HiddenSource& source) {
-    if (source.is_foreign) conjuncts.push_back(source.is_foreign);
-    const ExpressionPtr filter = conjuncts.empty() ? nullptr : MakeConjunction(std::move(conjuncts));
-    if (!source.row_key) return {.function = Function::kCountStar, .filter = filter};
-    return {
-        .function = Function::kCount, .arguments = {source.row_key}, .is_distinct = true, .filter = filter};
-  }
-
-  // A `unique` key of a table without hidden columns is usually a code, such as that of a sector.
-  bool NamesEntity(const TableDefinition& table, size_t column) const {
-    return IsLeadingIdentifier(analyzer_.GetCatalog().federation, {table.name, column}) &&
-           (hidden_tables_.contains(table.name) || LeadsAnyKey(table.keys, column)) &&
-           !table.columns[column].domain_values && !table.columns[column].domain_source;
-  }
-
-  // The outputs of `plan` that copy a column that names an entity, each with its name as table.column.
-  std::map<ColumnId, std::string> ListIdentifiers(const PlanPtr& plan) const {
-    std::map<ColumnId, std::string> names;
-    for (const PlanPtr& input : plan->inputs) names.merge(ListIdentifiers(input));
-    if (const auto* scan = plan->GetIf<Scan>()) {
-      const TableDefinition& table = analyzer_.GetCatalog().federation.tables.at(scan->table);
-      for (size_t index = 0; index < plan->columns.size(); ++index) {
-        const size_t column = scan->column_indexes[index];
-        if (NamesEntity(table, column))
-          names[plan->columns[index].id] = table.name + "." + table.columns[column].name;
-      }
-    }
-    for (const auto& [column, definition] : ListDefinitions(plan)) {
-      if (IsColumn(definition) && names.contains(definition->column))
-        names[column] = names.at(definition->column);
-    }
-    const ColumnSet outputs = GetColumns(plan);
-    std::erase_if(names, [&](const auto& entry) { return !outputs.contains(entry.first); });
-    return names;
-  }
-
-  // The total of one customer describes that customer, however many rows it has.
-  void CheckGroups(const Aggregate& aggregate, const SummedRows& rows) {
-    const ColumnSet groups = GetReferencedColumns(Aggregate{.groups = aggregate.groups});
-    for (const auto& [column, name] : ListIdentifiers(rows.plan)) {
-      if (analyzer_.IsDetermined(rows.plan, groups, {column}))
-        throw DetailError(fmt::format("a group can be that of one value of {}", name));
-    }
-  }
-
   const std::set<std::string>& hidden_tables_;
   const std::string& recipient_;
   PlanAnalyzer& analyzer_;
+  const bool was_accepted_;
   ColumnId next_id_ = 0;
 };
 
 }  // namespace
 
 GuardedQuery GuardAggregates(const Query& query, const PlanPtr& unruled_root, const std::string& recipient,
-                             PlanAnalyzer& analyzer) {
+                             PlanAnalyzer& analyzer, bool was_accepted) {
   const Federation& federation = analyzer.GetCatalog().federation;
   std::set<std::string> hidden_tables;
   std::vector<std::string> hidden_columns;
@@ -218,8 +263,9 @@ GuardedQuery GuardAggregates(const Query& query, const PlanPtr& unruled_root, co
     if (const auto repeated = std::ranges::adjacent_find(scans); repeated != scans.end())
       throw DetailError(
           fmt::format("it reads {} more than once, and the results can differ by one row", *repeated));
-    return {.query = Query{GuardRewriter(hidden_tables, recipient, analyzer).RewriteQuery(query.root),
-                           query.column_names}};
+    return {.query = Query{
+                GuardRewriter(hidden_tables, recipient, analyzer, was_accepted).RewriteQuery(query.root),
+                query.column_names}};
   } catch (const DetailError& error) {
     return {.detail = fmt::format("the answer ({}) can show single values of {} row by row, because {}",
                                   fmt::join(query.column_names, ", "), fmt::join(hidden_columns, ", "),

@@ -1,25 +1,30 @@
-// The allow-list of a guarded aggregate's calls: counts, and sums, averages and variances of expressions that
-// are linear in hidden columns once some predicates are decided.
+// The allow-list of a guarded aggregate's calls: counts, and sums and averages of plain summands (summand.h).
 //
-// Those predicates divide a group into *cells*, one for each combination of their results. Whatever the
-// recipient computes from the calls is a function of the cells' totals, so no cell may have a single row:
+// Their conditions divide a group into *cells*. Whatever the recipient computes from the calls is a function
+// of the cells' totals (divisions.h), so no cell may rest on one row or one customer:
 //
-//   sum(x), sum(x) FILTER (id <> 7)      all rows;  x <> 0 AND id <> 7;  x <> 0 AND id = 7
+//   sum(x), sum(x) FILTER (p)      all rows;  p;  NOT p;  x <> 0 AND p;  x <> 0 AND NOT p
 #pragma once
 
 #include <vector>
 
+#include "compiler/lineage/divisions.h"
 #include "compiler/lineage/summed_rows.h"
 
 namespace tercet {
 
-struct Cell {
-  std::vector<ExpressionPtr> conjuncts;
-  int min_row_count = 2;   // unless it is empty
-  bool is_chosen = false;  // by a condition of the query
+struct Cells {
+  std::vector<ExpressionPtr> predicates;  // one per cell
+  bool has_conditions = false;            // of the calls
+  ColumnSet undeclared_keys;              // as from PlainFormChecker
+  bool has_variance = false;              // which determines two values, so that a cell needs three rows
 };
 
-// `rows` is the input of `aggregate`. Throws DetailError.
-std::vector<Cell> ListCells(const Aggregate& aggregate, const SummedRows& rows, PlanAnalyzer& analyzer);
+// Appends the predicate of each cell that `cells` lack. Throws DetailError if they are too many.
+void AppendCells(const std::vector<Division>& divisions, std::vector<ExpressionPtr>& cells);
+
+// Also checks the groups, filters and joins. `rows` is the input of `aggregate`. Throws DetailError.
+Cells ListCells(const Aggregate& aggregate, const SummedRows& rows, const Catalog& catalog,
+                const std::string& recipient);
 
 }  // namespace tercet

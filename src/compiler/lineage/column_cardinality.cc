@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 namespace tercet {
 namespace {
@@ -66,6 +67,28 @@ bool IsLeadingIdentifier(const Federation& federation, const ColumnReference& co
   const TableDefinition& table = federation.tables.at(column.table);
   return IsIdentifierColumn(federation, column) &&
          (LeadsAnyKey(table.keys, column.column) || LeadsAnyKey(table.unique_keys, column.column));
+}
+
+bool CanNameEntity(const Catalog& catalog, const ColumnReference& column) {
+  const TableDefinition& table = catalog.federation.tables.at(column.table);
+  const SqlType& type = table.columns[column.column].type;
+  if (IsTemporal(type) || type == kBooleanType || IsOwnerColumn(table, column.column)) return false;
+  const auto domain = catalog.GetDomain(column);
+  return !domain || domain->size() > kFewValuesBound;
+}
+
+std::set<size_t> ListEntityColumns(const Catalog& catalog, const TableDefinition& table,
+                                   const std::vector<std::vector<size_t>>& keys) {
+  std::set<size_t> columns;
+  for (const std::vector<size_t>& key : keys) {
+    bool is_first = true;
+    for (const size_t column : key) {
+      if (!CanNameEntity(catalog, {table.name, column})) continue;
+      if (std::exchange(is_first, false) || !HasFewValues(catalog, {table.name, column}))
+        columns.insert(column);
+    }
+  }
+  return columns;
 }
 
 }  // namespace tercet

@@ -1,6 +1,7 @@
 // What the declarations and the manifests say about the number of a column's values.
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "catalog/catalog.h"
@@ -20,5 +21,11 @@ bool LeadsAnyKey(const std::vector<std::vector<size_t>>& keys, size_t column);
 bool IsIdentifierColumn(const Federation& federation, const ColumnReference& column);
 // Whether it is also the first column of such a key.
 bool IsLeadingIdentifier(const Federation& federation, const ColumnReference& column);
+// Whether `column` is no time, BOOLEAN or owner column, and has no domain of at most kFewValuesBound values.
+bool CanNameEntity(const Catalog& catalog, const ColumnReference& column);
+// The columns of `keys`, which are those of `table`, that name customers, accounts or other entities: in each
+// key the first that can, and each further one with many values.
+std::set<size_t> ListEntityColumns(const Catalog& catalog, const TableDefinition& table,
+                                   const std::vector<std::vector<size_t>>& keys);
 
 }  // namespace tercet

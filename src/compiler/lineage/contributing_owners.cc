@@ -7,6 +7,8 @@
 #include <iterator>
 #include <ranges>
 
+#include "compiler/lineage/column_cardinality.h"
+#include "compiler/lineage/summand.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_formatter.h"
 #include "plan/plan_rewriting.h"
@@ -22,36 +24,10 @@ struct Contribution {
   ExpressionPtr amount;  // null for a count
 };
 
-void AppendConjuncts(const ExpressionPtr& predicate, Conditions& conditions) {
-  for (const ExpressionPtr& conjunct : SplitConjunction(predicate)) FindOrAppend(conditions, conjunct);
-}
-
-bool IsZero(const ExpressionPtr& expression) {
-  if (expression->kind == ExpressionKind::kCast) return IsZero(expression->arguments.front());
-  const auto* real = std::get_if<double>(&expression->value);
-  return IsConstant(expression, 0) || (real != nullptr && *real == 0);
-}
-
-// `expression` without the outer operations that change no sum: lossless casts and coalesce(x, 0).
-ExpressionPtr NormalizeAmount(ExpressionPtr expression) {
-  expression = StripLosslessCasts(expression);
-  const bool replaces_null = IsCallOf(expression, {Function::kCoalesce}) &&
-                             expression->arguments.size() == 2 && IsZero(expression->arguments[1]);
-  return replaces_null ? NormalizeAmount(expression->arguments[0]) : expression;
-}
-
-// Whether `expression` is `CASE WHEN condition THEN value END`, or if `allows_zero` that with `ELSE 0`.
-bool IsSingleBranchCase(const ExpressionPtr& expression, bool allows_zero) {
-  return expression->kind == ExpressionKind::kCase && expression->arguments.size() == 3 &&
-         (IsNullConstant(expression->arguments[2]) || (allows_zero && IsZero(expression->arguments[2])));
-}
-
-// The BOOLEAN that the argument of `call` is or casts, as that of an imported count_if does, or null.
-ExpressionPtr FindBooleanOperand(const AggregateCall& call) {
-  ExpressionPtr operand = call.arguments.front();
-  while (operand->kind == ExpressionKind::kCast && operand->type.kind != TypeKind::kBoolean)
-    operand = operand->arguments.front();
-  return operand->type.kind == TypeKind::kBoolean ? operand : nullptr;
+// `expression` without the outer operations that change no sum, such as casts and coalesce(x, 0).
+ExpressionPtr NormalizeAmount(const ExpressionPtr& expression) {
+  const Summand summand = ParseSummand(expression);
+  return summand.value && summand.conditions.empty() && !summand.is_scaled ? summand.value : expression;
 }
 
 // Whether one of `conditions` compares `first` with `second`, or with zero if that is null, by `functions`.
@@ -71,7 +47,7 @@ class TotalChecker {
   TotalChecker(PlanAnalyzer& analyzer, const PlanPtr& plan, const TotalUses& uses)
       : analyzer_(analyzer), plan_(plan), input_(plan->inputs.front()), uses_(uses) {
     for (PlanPtr node = input_; node->GetIf<Filter>() != nullptr; node = node->inputs.front())
-      AppendConjuncts(node->GetIf<Filter>()->predicate, input_conditions_);
+      AppendConjuncts(node->GetIf<Filter>()->predicate, {}, input_conditions_);
     for (const auto& [call, column] : ListCalls(plan)) {
       const auto minimum = uses.minimum_counts.find(column.id);
       if (minimum == uses.minimum_counts.end() || minimum->second < kMinContributingOwners) continue;
@@ -94,8 +70,10 @@ class TotalChecker {
       if (!uses_.live_columns.contains(column.id)) continue;
       const std::optional<Contribution> contribution = FindContribution(call);
       if (!contribution) {
-        return fmt::format("{} is neither a count nor a sum of columns; apply constants outside of the sum",
-                           FormatSql(MakeColumn(column)));
+        return fmt::format(
+            "{} is neither a count nor a sum of one column that is no key; sum each column by itself, and "
+            "apply constants outside of the sum",
+            FormatSql(MakeColumn(column)));
       }
       const auto& [conditions, amount] = *contribution;
       if (amount && CanCancelRows(*contribution)) return DescribeCancellation(*contribution);
@@ -175,43 +153,48 @@ class TotalChecker {
   std::optional<Contribution> FindContribution(const AggregateCall& call) {
     using enum Function;
     if (call.function == kMin || call.function == kMax || call.function == kBoolAnd) return std::nullopt;
-    Contribution contribution;
-    if (call.filter != nullptr) AppendConjuncts(call.filter, contribution.conditions);
     if (call.is_distinct && !CountsOwners(call)) return std::nullopt;
-    if (call.arguments.empty()) return contribution;
-    if (const ExpressionPtr condition = FindBooleanOperand(call); condition && !IsCount(call)) {
-      AppendConjuncts(condition, contribution.conditions);
-      return call.function == kAvg ? std::nullopt : std::optional(contribution);
-    }
-    ExpressionPtr operand = StripLosslessCasts(call.arguments.front());
-    if (IsSingleBranchCase(operand, !IsCount(call))) {
-      AppendConjuncts(operand->arguments[0], contribution.conditions);
-      operand = StripLosslessCasts(operand->arguments[1]);
-    }
-    if (call.function != kAvg && IsConstant(operand)) return contribution;
+    const Summand summand = ParseArgument(call);
+    Contribution contribution{summand.conditions};
     if (IsCount(call)) {
-      if (!Intersects(GetPlainColumns({operand}), ListInputOwnerColumns(plan_)))
-        contribution.conditions.push_back(MakePredicate(kIsNotNull, {operand}));
+      if (summand.value && !Intersects(GetPlainColumns({summand.value}), ListInputOwnerColumns(plan_)))
+        contribution.conditions.push_back(MakePredicate(kIsNotNull, {summand.value}));
       return contribution;
     }
-    contribution.amount = NormalizeAmount(operand);
-    return IsAmount(input_, operand) ? std::optional(contribution) : std::nullopt;
+    if (call.function == kBoolOr && summand.value) {
+      AppendConjuncts(summand.value, {}, contribution.conditions);
+      return contribution;
+    }
+    if (!summand.value) return call.function == kAvg ? std::nullopt : std::optional(contribution);
+    contribution.amount = summand.value;
+    return IsAmount(input_, call.arguments.front()) ? std::optional(contribution) : std::nullopt;
   }
 
-  // Whether `expression` adds, subtracts or omits private values. A constant addend would make a zero count
-  // as a contribution, and a factor could pack two totals into one.
-  bool IsAmount(const PlanPtr& input, ExpressionPtr expression) {
-    expression = NormalizeAmount(expression);
-    if (IsColumn(expression)) return IsAmountColumn(input, expression->column);
-    if (IsSingleBranchCase(expression, true)) return IsAmount(input, expression->arguments[1]);
-    return (expression->kind == ExpressionKind::kCast ||
-            IsCallOf(expression, {Function::kAdd, Function::kSubtract})) &&
-           std::ranges::all_of(expression->arguments, std::bind_front(&TotalChecker::IsAmount, this, input));
+  // Whether `expression` is a plain summand of a private column. A factor could pack two totals into one, or
+  // make two equal sums differ.
+  bool IsAmount(const PlanPtr& input, const ExpressionPtr& expression) {
+    const Summand summand = ParseSummand(expression);
+    const ExpressionPtr& value = summand.value;
+    if (!value) return false;
+    if (IsColumn(value))
+      return (!summand.is_scaled || uses_.was_accepted) && IsAmountColumn(input, value->column);
+    return uses_.was_accepted &&
+           (value->kind == ExpressionKind::kCast || IsCallOf(value, {Function::kAdd, Function::kSubtract})) &&
+           std::ranges::all_of(value->arguments, std::bind_front(&TotalChecker::IsAmount, this, input));
+  }
+
+  // An owner knows the keys that it asks about.
+  bool IsKeyColumn(const PlanPtr& plan, const Scan& scan, ColumnId column) {
+    const auto index = std::ranges::find(plan->columns, column, &PlanColumn::id) - plan->columns.begin();
+    const TableDefinition& table = analyzer_.GetCatalog().federation.tables.at(scan.table);
+    const size_t column_index = scan.column_indexes.at(index);
+    return IsOwnerColumn(table, column_index) || IsInAnyKey(table.keys, column_index) ||
+           IsInAnyKey(table.unique_keys, column_index);
   }
 
   bool IsAmountColumn(const PlanPtr& plan, ColumnId column) {
     if (IsPublic(plan)) return false;
-    if (plan->inputs.empty()) return true;
+    if (const auto* scan = plan->GetIf<Scan>()) return !IsKeyColumn(plan, *scan, column);
     const PlanPtr& input = plan->inputs.front();
     for (const auto& [call, output] : ListCalls(plan)) {
       if (output.id != column) continue;
@@ -280,7 +263,9 @@ class TotalChecker {
 
   // Whether `call` counts each owner at most once per group.
   bool CountsOwners(const AggregateCall& call) {
-    if (!IsCount(call) && (call.function != Function::kSum || !FindBooleanOperand(call))) return false;
+    const Summand summand = ParseArgument(call);
+    const bool is_count_if = call.function == Function::kSum && summand.boolean_operand && !summand.is_scaled;
+    if (!IsCount(call) && !is_count_if) return false;
     if (call.is_distinct && Intersects(GetPlainColumns(call.arguments), ListInputOwnerColumns(plan_)))
       return call.arguments.size() == 1;
     return !call.is_distinct && HasOneRowPerOwner();

@@ -24,6 +24,7 @@ struct TotalUses {
   MinimumCounts minimum_counts;
   ColumnSet live_columns;
   ColumnSet released_columns;  // live other than through a lower bound
+  bool was_accepted = false;   // as in CompileOptions::earlier_queries: a total may add and subtract columns
 };
 
 // Why a total of `plan`, an Aggregate or Window over a local input, can show one other owner's value, and the

@@ -12,9 +12,11 @@
 namespace tercet {
 namespace {
 
-bool CanBeIdentifier(const SqlType& type) {
-  constexpr size_t kMaxCounterBits = 32;
-  return type.kind == TypeKind::kInteger && GetTypeRange(type).GetBitWidth() > kMaxCounterBits;
+// Whether a column of `type` that no key declares can be an ID, or the time of one customer's bulk order. A
+// narrow range or a remainder of a fraction, such as a rate or an amount, is an ordinary filter.
+bool CanBeIdentifier(const SqlType& type, Selectivity selectivity) {
+  if (type.kind == TypeKind::kDate) return false;
+  return (IsExactType(type) && type.scale == 0) || selectivity == Selectivity::kListedValues;
 }
 
 bool HasOneRowPerEntity(const TableDefinition& table) {
@@ -169,8 +171,8 @@ bool CanSelectEntity(const SizeStatistic& statistic, const PlanPtr& query_root, 
     if (IsIdentifierColumn(federation, column)) return true;
     const SqlType& type = table.columns[column.column].type;
     if (type.kind == TypeKind::kVarchar) return true;
-    return selectivity == Selectivity::kFewValues &&
-           (CanBeIdentifier(type) || (has_join && HasOneRowPerEntity(table)));
+    return selectivity >= Selectivity::kFewValues &&
+           (CanBeIdentifier(type, selectivity) || (has_join && HasOneRowPerEntity(table)));
   });
 }
 

@@ -82,8 +82,8 @@ ColumnSet FindLiveColumns(const PlanPtr& root, bool skips_lower_bounds) {
 
 class ShapeChecker {
  public:
-  ShapeChecker(PlanAnalyzer& analyzer, const PlanPtr& root, bool checks_totals)
-      : analyzer_(analyzer), root_(root), checks_totals_(checks_totals) {}
+  ShapeChecker(PlanAnalyzer& analyzer, const PlanPtr& root, bool checks_totals, bool was_accepted)
+      : analyzer_(analyzer), root_(root), checks_totals_(checks_totals), was_accepted_(was_accepted) {}
 
   // Returns the owners' values of `recipient`, a column of `plan`.
   OwnerValues CheckRows(const PlanPtr& plan, ColumnId recipient, const MinimumCounts& counts) {
@@ -162,7 +162,7 @@ class ShapeChecker {
         totals_.empty()
             ? FindFewOwnersCause(analyzer_, plan,
                                  {counts, FindLiveColumns(root_, /*skips_lower_bounds=*/false),
-                                  FindLiveColumns(root_, /*skips_lower_bounds=*/true)})
+                                  FindLiveColumns(root_, /*skips_lower_bounds=*/true), was_accepted_})
             : "the totals of its subqueries or windows can be subtracted; compute them in one GROUP BY";
     totals_.insert(plan);
   }
@@ -170,6 +170,7 @@ class ShapeChecker {
   PlanAnalyzer& analyzer_;
   const PlanPtr& root_;
   const bool checks_totals_;
+  const bool was_accepted_;
   std::set<PlanPtr> totals_;
   std::optional<std::string> few_owners_cause_;
 };
@@ -196,11 +197,12 @@ std::optional<size_t> FindRecipientOutput(const Query& query) {
   return name - query.column_names.begin();
 }
 
-std::optional<FeedbackShape> AnalyzeFeedback(PlanAnalyzer& analyzer, const Query& query, bool checks_totals) {
+std::optional<FeedbackShape> AnalyzeFeedback(PlanAnalyzer& analyzer, const Query& query, bool checks_totals,
+                                             bool was_accepted) {
   const std::optional<size_t> recipient_output = FindRecipientOutput(query);
   if (!recipient_output) return std::nullopt;
   FeedbackShape shape{.recipient_output = *recipient_output};
-  ShapeChecker checker(analyzer, query.root, checks_totals);
+  ShapeChecker checker(analyzer, query.root, checks_totals, was_accepted);
   shape.recipient_values =
       checker.CheckRows(query.root, query.root->columns.at(shape.recipient_output).id, {});
   if (!checks_totals) return shape;
@@ -241,9 +243,13 @@ std::vector<std::string> DescribeFeedback(const FeedbackShape& shape, const std:
                 *shape.few_owners_cause)
           : fmt::format(
                 "A total is released only if at least {} other owners add a non-zero value to it, and to "
-                "the difference of two sums. One owner's value can still dominate it, or be all of its "
-                "change between two runs.",
+                "the difference of two sums. One owner's value can still be all of its change between two "
+                "runs, or dominate it, so that the others can estimate it; a disclosure rule with "
+                "max_percent on the owner column removes such totals.",
                 kMinContributingOwners - 1),
+      "If one run omits an owner, as --allow-omission and --allow-absent permit, each other owner can "
+      "compare "
+      "its parts of two runs, and so estimate that owner's value for each of its keys.",
       "An owner can invent a key to ask about, as a bank can invent a borrower: with a row for it in its "
       "next snapshot or correction, it receives that key's totals. Tercet cannot detect this."};
 }

@@ -32,9 +32,9 @@ std::optional<size_t> FindRecipientOutput(const Query& query);
 
 // std::nullopt unless the imported `query` has the output kFeedbackColumnName. Throws UserError if it has
 // that output and is not on the allow-list. Without `checks_totals` it finds only the recipients, also after
-// disclosure rules have rewritten the totals.
+// disclosure rules have rewritten the totals. `was_accepted` is as in CompileOptions::earlier_queries.
 std::optional<FeedbackShape> AnalyzeFeedback(PlanAnalyzer& analyzer, const Query& query,
-                                             bool checks_totals = true);
+                                             bool checks_totals = true, bool was_accepted = false);
 
 // Throws UserError unless the policy lets each owner receive answers, and `batch_recipient` owns no input.
 void CheckFeedbackRecipients(const Federation& federation, const FeedbackShape& shape,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "compiler/lineage/column_cardinality.h"
+#include "compiler/lineage/exact_values.h"
 #include "compiler/lineage/literals.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
@@ -16,7 +17,7 @@ struct Source {
   SourceUse use = kRowValue;
   ColumnId scan_id = 0;  // tells two scans of one table apart
   ColumnReference column;
-  bool is_copy = false;    // the value is the column itself
+  bool is_copy = false;    // the value is the column itself, or an encoding of it
   bool is_coarse = false;  // the value depends on the column only through a predicate or a wide band
 
   auto operator<=>(const Source&) const = default;
@@ -75,10 +76,12 @@ class LineageTracer {
     if (const auto known = expression_sources_.find(expression); known != expression_sources_.end())
       return known->second;
     Sources sources;
-    for (Source source : TraceValues(expression->arguments)) {
-      source.is_copy &= IsLosslessCast(expression);
-      source.is_coarse |= IsCoarse(expression);
-      sources.insert(std::move(source));
+    for (size_t index = 0; index < expression->arguments.size(); ++index) {
+      for (Source source : TraceValue(expression->arguments[index])) {
+        source.is_copy = source.is_copy && KeepsValuesApart(expression, index);
+        source.is_coarse |= IsCoarse(expression);
+        sources.insert(std::move(source));
+      }
     }
     return expression_sources_[expression] = sources;
   }

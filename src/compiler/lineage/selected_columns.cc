@@ -118,7 +118,7 @@ class SelectionTracer {
       std::optional<Selectivity> selectivity = origin.tests.GetSelectivity(origin.residue_count);
       if (origin.residue_count > kFewValuesBound)
         selectivity = std::max(selectivity, std::optional(Selectivity::kUnknown));
-      if (matched_by_few_values_.contains(id)) selectivity = Selectivity::kFewValues;
+      if (matched_by_few_values_.contains(id)) selectivity = Selectivity::kListedValues;
       if (!selectivity) continue;
       for (const ColumnId equal : origin.equal_origins) {
         const ColumnReference& column = origins_.at(equal).column;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "compiler/import/entity_column.h"
+#include "compiler/lineage/column_cardinality.h"
 #include "plan/expression_traits.h"
 
 namespace tercet {
@@ -15,18 +17,40 @@ bool HasForeignDriver(const SummedRows& rows) {
       rows.sources, [](const HiddenSource& source) { return !source.row_key && !source.is_foreign; });
 }
 
-// If `rows` has no measure, `join` looks its columns up by those of `other` in the condition.
-void AddLookupKeys(SummedRows& rows, const SummedRows& other, const Join& join) {
-  if (!rows.measures.empty()) return;
-  const ColumnSet other_columns = GetColumns(other.plan);
-  ColumnSet keys;
-  for (const ExpressionPtr& conjunct : SplitConjunction(join.condition)) {
-    if (join.type != JoinType::kInner || !ReadsOnly(conjunct, other_columns))
-      keys.merge(GetColumns(conjunct));
+// The entity columns of `table` whose distinct values a cell needs. Where customers are named, two of them
+// imply two values of a `unique` column. So do two rows of one owner.
+std::set<size_t> ListCountedColumns(const Catalog& catalog, const TableDefinition& table) {
+  std::set<size_t> columns = ListEntityColumns(catalog, table, table.keys);
+  std::vector<std::vector<size_t>> unique_keys = table.unique_keys;
+  if (table.owners.size() == 1 ||
+      std::ranges::any_of(columns, [&](size_t column) { return !table.columns[column].is_nullable; })) {
+    std::erase_if(unique_keys, [&](const std::vector<size_t>& key) {
+      return std::ranges::count_if(key, [&](size_t column) { return !IsOwnerColumn(table, column); }) == 1;
+    });
   }
-  std::erase_if(keys, [&](ColumnId column) { return !other_columns.contains(column); });
-  for (const PlanColumn& column : rows.plan->columns)
-    rows.lookup_keys[column.id].insert(keys.begin(), keys.end());
+  columns.merge(ListEntityColumns(catalog, table, unique_keys));
+  return columns;
+}
+
+// Appends the conjuncts of `join` other than `keys` to `rows`.
+void AppendOtherConjuncts(const Join& join, const EquiJoinKeys& keys, const PlanPtr& right,
+                          SummedRows& rows) {
+  for (const ExpressionPtr& conjunct : SplitConjunction(join.condition)) {
+    if (ContainsEqual(keys.conjuncts, conjunct)) continue;
+    if (join.type == JoinType::kInner || ReadsOnly(conjunct, GetColumns(right)) ||
+        (join.type == JoinType::kSemi && !Intersects(GetColumns(conjunct), GetColumns(right)))) {
+      rows.conjuncts.push_back(conjunct);
+    } else {
+      rows.has_computed_match = true;
+    }
+  }
+}
+
+KeyMatch MakeKeyMatch(std::vector<ExpressionPtr> keys, std::vector<ExpressionPtr> other_keys,
+                      const SummedRows& other) {
+  const bool has_hidden_other = !other.sources.empty();
+  return {std::move(keys), std::move(other_keys), other.plan, has_hidden_other,
+          has_hidden_other ? ColumnSet() : GetColumns(other.plan)};
 }
 
 class RowTracer {
@@ -37,7 +61,7 @@ class RowTracer {
 
   SummedRows TracePlan(const PlanPtr& plan) {
     if (ListHiddenScans(plan, hidden_tables_).empty()) return {.plan = plan};
-    if (const auto* scan = plan->GetIf<Scan>()) return TraceScan(*scan, plan->columns);
+    if (const auto* scan = plan->GetIf<Scan>()) return TraceScan(plan, scan->table);
     if (const auto* join = plan->GetIf<Join>()) return TraceJoin(plan, *join);
     if (plan->GetIf<Project>() != nullptr) return TraceProjection(plan);
     const auto* sort = plan->GetIf<Sort>();
@@ -52,10 +76,15 @@ class RowTracer {
   }
 
  private:
-  SummedRows TraceScan(Scan scan, std::vector<PlanColumn> columns) {
-    const TableDefinition& table = analyzer_.GetCatalog().federation.tables.at(scan.table);
-    SummedRows rows;
-    for (const PlanColumn& column : columns) rows.measures.insert(column.id);
+  SummedRows TraceScan(const PlanPtr& scan, const std::string& table_name) {
+    const Catalog& catalog = analyzer_.GetCatalog();
+    const TableDefinition& table = catalog.federation.tables.at(table_name);
+    SummedRows rows{.plan = scan};
+    const auto add_column = [&](size_t column_index) {
+      const EntityPlan extended = AddScanColumn(rows.plan, column_index, catalog.federation, next_id_);
+      rows.plan = extended.plan;
+      return extended.column;
+    };
     HiddenSource& source = rows.sources.emplace_back();
     if (std::ranges::count(table.owners, recipient_) > 0) {
       if (!table.owner_column) {
@@ -63,18 +92,14 @@ class RowTracer {
             fmt::format("{} owns a part of {}, and no owner_column tells its rows from the others",
                         recipient_, table.name));
       }
-      const size_t owner_index = table.owner_column->column;
-      const SqlType& type = table.columns[owner_index].type;
-      const size_t index = std::ranges::find(scan.column_indexes, owner_index) - scan.column_indexes.begin();
-      if (index == columns.size()) {
-        scan.column_indexes.push_back(owner_index);
-        columns.push_back({next_id_++, type});
-      }
+      const PlanColumn owner = add_column(table.owner_column->column);
       source.is_foreign = MakePredicate(
           Function::kNotEqual,
-          {MakeColumn(columns[index]), MakeConstant(table.owner_column->values.at(recipient_), type)});
+          {MakeColumn(owner), MakeConstant(table.owner_column->values.at(recipient_), owner.type)});
     }
-    rows.plan = MakeNode(std::move(scan), {}, std::move(columns));
+    for (const size_t column : ListCountedColumns(catalog, table))
+      source.entity_columns.insert(add_column(column).id);
+    rows.hidden_columns = rows.measures = source.columns = GetColumns(rows.plan);
     return rows;
   }
 
@@ -99,24 +124,21 @@ class RowTracer {
           right.sources.size() != 1 || !HasForeignDriver(right) ||
           !(HasForeignDriver(left) || IsUnique(left, keys.left)))
         throw DetailError("an IN or EXISTS tests hidden rows other than by one key");
-      right = {.plan = right.plan, .sources = {{.row_key = keys.left[0]}}};
+      right.sources = {{.row_key = keys.left[0]}};
+      right.measures.clear();
     } else if (join.type == JoinType::kFull || !right.sources.empty()) {
       throw DetailError("an outer join or a subquery can test the absence of a hidden row");
     }
-    AddLookupKeys(left, right, join);
-    AddLookupKeys(right, left, join);
-    if (join.type == JoinType::kMark) {
-      left.lookup_keys[plan->columns.back().id] = GetColumns(join.condition);
-    } else if (join.type > JoinType::kFull) {
-      left.existence_conditions.push_back(join.condition);
-    }
+    std::ranges::copy(right.matches, std::back_inserter(left.matches));
+    if (!left.sources.empty()) left.matches.push_back(MakeKeyMatch(keys.left, keys.right, right));
+    if (!right.sources.empty()) left.matches.push_back(MakeKeyMatch(keys.right, keys.left, left));
+    if (join.type == JoinType::kMark) left.matches.back().looked_up_columns.insert(plan->columns.back().id);
     left.plan = ReplaceInputs(plan, {left.plan, right.plan});
-    std::ranges::copy(right.existence_conditions, std::back_inserter(left.existence_conditions));
-    left.lookup_keys.merge(right.lookup_keys);
     std::ranges::copy(right.sources, std::back_inserter(left.sources));
     std::ranges::copy(right.conjuncts, std::back_inserter(left.conjuncts));
-    if (join.type == JoinType::kInner)
-      std::ranges::copy(SplitConjunction(join.condition), std::back_inserter(left.conjuncts));
+    AppendOtherConjuncts(join, keys, right.plan, left);
+    left.has_computed_match |= right.has_computed_match;
+    left.hidden_columns.merge(right.hidden_columns);
     left.measures.merge(right.measures);
     left.definitions.merge(right.definitions);
     return left;

@@ -18,22 +18,33 @@ class DetailError : public UserError {
   using UserError::UserError;
 };
 
-// How to count the rows of one hidden table that a set of SummedRows rests on.
+// How to count the rows and customers of one hidden table that a set of SummedRows rests on.
 struct HiddenSource {
   // Null if each of its rows occurs at most once. Otherwise different values imply different rows.
   ExpressionPtr row_key;
   ExpressionPtr is_foreign;  // false in the recipient's own rows; null if it has none
+  ColumnSet columns;
+  ColumnSet entity_columns;  // each names the customers, accounts or other entities that its rows belong to
+};
+
+// The equalities of a join, as seen from an input with hidden rows.
+struct KeyMatch {
+  std::vector<ExpressionPtr> keys;
+  std::vector<ExpressionPtr> other_keys;
+  PlanPtr other;
+  bool has_hidden_other = false;
+  ColumnSet looked_up_columns;  // those of `other` if it has no hidden rows, and a mark
 };
 
 struct SummedRows {
-  PlanPtr plan;  // also outputs all columns that the other fields refer to
+  PlanPtr plan;  // also outputs all columns of `sources` and `definitions`, but for those of a subquery
   std::vector<HiddenSource> sources;
-  ColumnSet measures;                               // the columns of the source without a row_key
-  std::vector<ExpressionPtr> conjuncts;             // of the filters and inner joins above the sources
-  Substitution definitions;                         // of the projections above the sources
-  std::vector<ExpressionPtr> existence_conditions;  // of the semi and anti joins
-  // For each column that a join looks up: the columns that decide its value.
-  std::map<ColumnId, ColumnSet> lookup_keys;
+  ColumnSet hidden_columns;              // of the scans of hidden tables
+  ColumnSet measures;                    // those of the sources without a row_key
+  std::vector<ExpressionPtr> conjuncts;  // of the filters and joins above the sources, but for `matches`
+  Substitution definitions;              // of the projections above the sources
+  std::vector<KeyMatch> matches;         // the lower joins first
+  bool has_computed_match = false;       // an outer join or a subquery has another condition on these rows
 };
 
 // The scans of `hidden_tables` in the tree `plan`, by table name.

@@ -41,6 +41,7 @@ ValueSelection ValueSelection::ApplyCall(const ExpressionPtr& call, size_t argum
                        Function::kSubstring}) ||
        result.RecordComparison(call, argument_index));
   result.has_unknown_test_ |= !is_recognized;
+  result.has_plain_equality_ |= !is_transformed_ && result.has_equality_;
   return result;
 }
 
@@ -72,6 +73,7 @@ void ValueSelection::Merge(const ValueSelection& other) {
   is_conditional_ |= other.is_conditional_;
   has_unknown_test_ |= other.has_unknown_test_;
   has_equality_ |= other.has_equality_;
+  has_plain_equality_ |= other.has_plain_equality_;
   boundaries_.insert(other.boundaries_.begin(), other.boundaries_.end());
 }
 
@@ -79,6 +81,7 @@ std::optional<Selectivity> ValueSelection::GetSelectivity(double residue_count) 
   const auto is_narrow = [&](double start, double end) {
     return start < end && end - start < kMinRangeWidth * residue_count;
   };
+  if (has_plain_equality_) return Selectivity::kListedValues;
   if (has_equality_ || std::ranges::adjacent_find(boundaries_, is_narrow) != boundaries_.end())
     return Selectivity::kFewValues;
   // Sequential identifiers start near zero.

@@ -1,6 +1,7 @@
 // Whether expressions of one column can select a few of its values.
 //
-//   id = 7      id > 6 AND id < 9      kFewValues
+//   id = 7      id IN (7, 8)           kListedValues
+//   id + 1 = 8  id > 6 AND id < 9      kFewValues
 //   abs(id - 7) < 1      id < 3        kUnknown
 //   id >= 5000                         kWideRange
 //   id % 10 = 0      id = other.id     no selection
@@ -26,7 +27,8 @@ enum class ComparedOperand {
 enum class Selectivity {
   kWideRange,
   kUnknown,
-  kFewValues,  // by constants, or by a public table with few values
+  kFewValues,     // by constants
+  kListedValues,  // the column itself equals constants, or a public column with few values
 };
 
 class ValueSelection {
@@ -53,6 +55,7 @@ class ValueSelection {
   bool is_conditional_ = false;
   bool has_unknown_test_ = false;
   bool has_equality_ = false;
+  bool has_plain_equality_ = false;
   std::set<double> boundaries_;  // the first value of each range that comparisons separate
 };
 

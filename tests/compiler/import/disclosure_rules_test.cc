@@ -271,9 +271,70 @@ TEST(DisclosureRulesTest, RemovesARowWhoseCallsDifferByOneContributor) {
     EXPECT_THAT(QueryUnderRule(sql), IsEmpty()) << sql;
 }
 
+// In the view t, only bank 1 has a nonzero `late`, a NULL `paid`, the `name` X, and more than 1 of `days`.
+// The others have paid their `amount`.
+std::vector<SqlRow> QueryWithOneLateBank(const std::string& sql, DisclosureRule rule = {0, 3}) {
+  const SqlDataSet& data_set = GetSqlDataSet("nightly");
+  Catalog catalog = data_set.catalog;
+  catalog.federation.tables.at("loans").disclosure_rules = {rule};
+  PublicDatabase database(catalog);
+  DuckDbConnection reference(data_set.reference);
+  reference.QueryRows(R"(
+      CREATE TEMP TABLE loans AS
+      SELECT * REPLACE (100::DECIMAL(18,2) AS outstanding_amount, if(bank_id = 1, 7, 0)::DECIMAL(18,2) AS impairment_amount,
+                        if(bank_id = 1, NULL, 100)::DECIMAL(18,2) AS collateral_value,
+                        if(bank_id = 1, 'X', 'Y') AS product_type, if(bank_id = 1, 1000000, 1) AS days_past_due,
+                        row_number() OVER () AS loan_id)
+      FROM loans)");
+  const std::string view =
+      "WITH t AS (SELECT bank_id, loan_id, outstanding_amount AS amount, impairment_amount AS late, "
+      "collateral_value AS paid, product_type AS name, days_past_due AS days FROM loans WHERE loan_id >= 0) ";
+  return reference.QueryRows(PrintPlan(ImportQuery(database, catalog, view + sql).root)).rows;
+}
+
+TEST(DisclosureRulesTest, AKnownTermHidesNoContributor) {
+  for (const std::string sql :
+       {"SELECT sum(late + 1) - count(*) FROM t", "SELECT avg(1 + late) FROM t",
+        "SELECT sum(late + amount) - sum(amount) FROM t", "SELECT sum((late + 1) * amount) FROM t",
+        "SELECT sum(greatest(late, 1)) FROM t", "SELECT sum(greatest(days, 5)) FROM t",
+        "SELECT sum(if(days > 5, days, 1)) FROM t", "SELECT sum(exp(late)) FROM t",
+        "SELECT sum(1 + amount - coalesce(paid, 0)) FROM t", "SELECT stddev(late + 1) FROM t",
+        "SELECT sum(x) FROM (SELECT late + 1 AS x FROM t) WHERE x > 0",
+        "SELECT sum(x) FROM (SELECT sum(late) + 1 AS x FROM t GROUP BY bank_id)"})
+    EXPECT_THAT(QueryWithOneLateBank(sql), IsEmpty()) << sql;
+  for (const std::string sql :
+       {"SELECT sum(x) FROM (SELECT sum(late + 1) AS x FROM t GROUP BY bank_id)",
+        "SELECT sum(x) FROM (SELECT late + 1 AS x FROM t UNION ALL SELECT notional_amount FROM trades)"}) {
+    EXPECT_THAT([&] { QueryWithOneLateBank(sql); },
+                testing::ThrowsMessage<UserError>(HasSubstr("a constant")))
+        << sql;
+  }
+  EXPECT_THAT(QueryWithOneLateBank("SELECT sum(amount + 1), avg(amount * (days + 1)), count(*) FROM t"),
+              testing::SizeIs(1));
+  const DisclosureRule dominance{.column = 0, .max_percent = 80};
+  EXPECT_THAT(QueryWithOneLateBank("SELECT sum(days + 1000000000) FROM t", dominance), IsEmpty());
+  EXPECT_THAT(QueryWithOneLateBank("SELECT sum(amount + 1000000000) FROM t", dominance), testing::SizeIs(1));
+}
+
+TEST(DisclosureRulesTest, NoDifferenceOfSumsRestsOnOneContributor) {
+  for (const std::string sql :
+       {"SELECT sum(amount), sum(paid) FROM t", "SELECT sum(amount), sum(amount) FILTER (name <> 'X') FROM t",
+        "SELECT count(*), count_if(name = 'Y') FROM t",
+        "SELECT sum(amount), sum(x) FROM (SELECT amount, if(name <> 'X', amount, NULL) AS x FROM t)",
+        "SELECT sum(amount), sum(amount * if(name <> 'X', 1, 0)) FROM t",
+        "SELECT sum(amount), sum(x) FROM (SELECT amount, if(loan_id <> 1, amount, NULL) AS x FROM t)",
+        ("SELECT sum(x), sum(y) FROM (SELECT sum(amount) AS x, sum(amount) FILTER (name <> 'X') AS y FROM t "
+         "GROUP BY bank_id)")})
+    EXPECT_THAT(QueryWithOneLateBank(sql), IsEmpty()) << sql;
+  EXPECT_THAT(
+      QueryWithOneLateBank("SELECT sum(amount), sum(amount) FILTER (loan_id % 2 = 0), sum(days) FROM t"),
+      testing::SizeIs(1));
+}
+
 TEST(DisclosureRulesTest, RefusesOccurrencesThatDifferByAChosenContributor) {
   for (const std::string sql :
        {"SELECT (SELECT count(*) FROM loans) - (SELECT count(*) FROM loans WHERE bank_id <> 1)",
+        "SELECT (SELECT count(*) FROM loans) - (SELECT count(*) FROM loans WHERE counterparty_id <> 'X')",
         "SELECT count(*) FROM loans WHERE bank_id < 4 UNION ALL SELECT count(*) FROM loans WHERE bank_id < 5",
         "SELECT k, count(*) FROM (SELECT 0 k FROM loans UNION ALL SELECT 1 FROM loans WHERE bank_id > 1) "
         "GROUP BY k"})

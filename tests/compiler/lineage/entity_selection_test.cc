@@ -55,6 +55,26 @@ TEST(EntitySelectionTest, InequalityIsNotMeasured) {
   EXPECT_EQ(CountMeasuredListJoins("WHERE {key} >= (SELECT max(id) FROM customers)"), 0);
 }
 
+TEST(EntitySelectionTest, AnUndeclaredIdOfAnyTypeIsNotMeasured) {
+  for (const auto& [type, value] :
+       {std::pair("INTEGER", "7"), std::pair("SMALLINT", "7"), std::pair("DECIMAL(12,0)", "7"),
+        std::pair("DOUBLE", "7"), std::pair("TIMESTAMP", "'2026-01-01 10:00:00'")}) {
+    Catalog catalog = MakeLargeCatalog();
+    catalog.federation.size_disclosure = SizeDisclosure::kApprovedQueries;
+    catalog.federation.tables.at("loans").columns.back() = {.name = "customer", .type = ParseType(type)};
+    for (auto& [owner, manifest] : catalog.manifests.at("loans")) manifest.columns.back() = {};
+    PublicDatabase database(catalog);
+    PlanAnalyzer analyzer(catalog, database);
+    const auto count_statistics = [&](const std::string& test) {
+      return ListSizeStatistics(analyzer,
+                                "SELECT median(outstanding_amount) FROM loans WHERE customer " + test)
+          .size();
+    };
+    EXPECT_EQ(count_statistics(std::string("= ") + value), 0) << type;
+    EXPECT_GT(count_statistics("IS NULL"), 0) << type;
+  }
+}
+
 class SeveralListsTest : public testing::TestWithParam<const char*> {};
 
 TEST_P(SeveralListsTest, AreNotMeasuredTogether) { EXPECT_LE(CountMeasuredListJoins(GetParam()), 1); }

@@ -74,6 +74,30 @@ TEST(ReleasePolicyTest, RefusesGroupsAndListsOfAColumnWithManyValues) {
     EXPECT_THAT(GetRefusal(sql), HasSubstr("row by row")) << sql;
 }
 
+TEST(ReleasePolicyTest, RefusesAListingOfEncodedValues) {
+  for (const std::string value :
+       {"days_past_due::VARCHAR", "days_past_due::DOUBLE", "days_past_due::BIGINT + 0", "-days_past_due",
+        "outstanding_amount * 1", "coalesce(outstanding_amount, 0)", "round(outstanding_amount, 2)",
+        "md5(outstanding_amount || '')", "days_past_due // 1", "greatest(days_past_due, 0)",
+        "if(bank_id = 1, outstanding_amount, NULL)", "abs(outstanding_amount)"})
+    EXPECT_THAT(GetRefusal("SELECT DISTINCT " + value + " FROM loans"), HasSubstr("row by row")) << value;
+  EXPECT_THAT(GetRefusal("SELECT max(interest_rate) FROM loans GROUP BY loan_id::VARCHAR"),
+              HasSubstr("row by row"));
+  for (const std::string bucket :
+       {"days_past_due - days_past_due % 30", "(outstanding_amount / 1000)::INTEGER",
+        "least(days_past_due, 180)", "round(outstanding_amount, -3)"})
+    EXPECT_EQ(GetRefusal("SELECT DISTINCT " + bucket + " FROM loans"), "") << bucket;
+}
+
+TEST(DisclosuresTest, AGroupPerUniqueKeyDescribesIndividuals) {
+  const Catalog& catalog = GetSqlDataSet("nightly").catalog;
+  PublicDatabase database(catalog);
+  const Query query =
+      ImportQuery(database, catalog, "SELECT max(interest_rate) FROM loans GROUP BY loan_id // 2");
+  EXPECT_THAT(DescribeExposure(catalog.federation, query, "office").disclosures,
+              AllOf(Contains(HasSubstr("rows per loans.loan_id")), Not(Contains(HasSubstr("by a key")))));
+}
+
 TEST(DisclosuresTest, NameWhatCanStillShowIndividualValues) {
   const Catalog& catalog = GetSqlDataSet("nightly").catalog;
   PublicDatabase database(catalog);

@@ -40,7 +40,7 @@ void VerifyPlan(const BatchRecord& batch, const BatchPlan& plan) {
       throw UserError(query.name + " reads other tables than the log lists");
     const FeedbackPlan feedback = query_plan.feedback.value_or(FeedbackPlan());
     if (feedback.recipients != query.feedback_recipients ||
-        feedback.few_owners_cause.has_value() != query.has_few_owners)
+        (feedback.few_owners_cause && !query.has_few_owners))
       throw UserError(query.name +
                       " has other feedback recipients or another minimum of owners than the log lists");
   }

@@ -9,6 +9,21 @@
 #include "server/sql/template_meaning.h"
 
 namespace tercet {
+namespace {
+
+// CompileOptions::earlier_queries of `batch`, which may be a rerun, or not be logged yet.
+std::set<std::string> ListEarlierQueries(const LogState& state, const BatchRecord& batch) {
+  const auto accepted = state.GetBatches().find(batch.rerun_of.empty() ? batch.batch_id : batch.rerun_of);
+  if (accepted == state.GetBatches().end() || accepted->second.format != 4) return {};
+  std::set<std::string> names;
+  for (const BatchQuery& query : accepted->second.record->queries) {
+    if (!query.refusal && (query.feedback_recipients.empty() ? !query.allows_detail : !query.has_few_owners))
+      names.insert(query.name);
+  }
+  return names;
+}
+
+}  // namespace
 
 bool IsValidSnapshot(const Federation& federation, const LoggedSnapshot& snapshot) {
   const SnapshotRecord& record = *snapshot.record;
@@ -134,6 +149,8 @@ CompileInput MakeCompileInput(const CoordinatorContext& context, const BatchReco
   }
   input.options.sort_divisor = batch.sort_divisor;
   input.options.partition_rows /= batch.partition_divisor;
+  input.options.earlier_queries =
+      context.log.ReadState([&](const LogState& state) { return ListEarlierQueries(state, batch); });
   for (const size_t query : ListPlannedQueries(batch)) {
     if (batch.queries[query].absent_owners !=
         ListAbsentOwners(context.federation, batch, batch.queries[query].tables))

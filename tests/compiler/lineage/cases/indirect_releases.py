@@ -101,12 +101,12 @@ def case_template_argument_outside_of_sample(federation: Federation) -> None:
     """An argument that `approve` did not sample gets no answer if it isolates a row."""
     privacy.start_loans(federation)
     query_file = federation.write_query(
-        """-- param $end BIGINT BETWEEN 100 AND 1000
-           SELECT sum(amount) FILTER (id < 500), sum(amount) FILTER (id < $end) FROM loans"""
+        """-- param $end BIGINT BETWEEN 1100 AND 2000
+           SELECT sum(amount) FILTER (amount < 1500), sum(amount) FILTER (amount < $end) FROM loans"""
     )
     with federation.use_default_terms():
         federation.approve_query(query_file, ["b"])
-    result = federation.run_query(query_file, "--param", "end=501")
+    result = federation.run_query(query_file, "--param", "end=1501")
     check_condition(is_refusal(result, "row by row"), "a row-level refusal", result)
     federation.load_table("b", "loans", privacy.LOAN_ROWS)  # a withheld answer counts as that of its delivery
-    check_success(federation.run_query(query_file, "--param", "end=700"), "`run` with a wide range")
+    check_success(federation.run_query(query_file, "--param", "end=1700"), "`run` with a wide range")

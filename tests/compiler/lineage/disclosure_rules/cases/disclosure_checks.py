@@ -105,11 +105,15 @@ def case_hidden_few_values_are_not_listed(federation: Federation) -> None:
 def case_sum_under_filter_on_one_name(federation: Federation) -> None:
     """A sum under a filter that one row passes does not release that row's value."""
     privacy.start_loans(federation)
-    with federation.use_default_terms():
-        result = privacy.approve_and_run(
-            federation, "SELECT sum(amount) FROM loans WHERE name = 'Name 777'", "b"
+    for condition, cause in (
+        ("name = 'Name 777'", "tests loans.name"),
+        ("opened = '2020-02-02'", "withheld"),
+    ):
+        with federation.use_default_terms():
+            result = privacy.approve_and_run(federation, f"{privacy.SUM_SQL} WHERE {condition}", "b")
+        check_condition(
+            is_refusal(result, f"{cause}.*--allow-detail"), f"no answer under {condition}", result
         )
-    check_condition(is_refusal(result, "withheld.*--allow-detail"), "a withheld answer", result)
 
 
 def case_error_class_under_rule(federation: Federation) -> None:

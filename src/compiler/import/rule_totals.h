@@ -1,0 +1,23 @@
+// The totals, beyond the calls' own, that a disclosure rule judges because the recipient can compute them.
+//
+//   sum(x + 1), count(*)          the total of x: a summand that is not plain counts with each of its terms
+//   sum(x), sum(y)                those of lineage/divisions.h
+#pragma once
+
+#include <vector>
+
+#include "compiler/lineage/divisions.h"
+
+namespace tercet {
+
+struct RuleTotals {
+  PlanPtr input;  // also outputs the columns that the other fields read
+  std::vector<Division> divisions;
+  std::vector<AggregateCall> term_sums;  // of the terms of each sum that is not plain
+};
+
+// `input`, the input of `aggregate`, contains `scan`. Throws UserError, naming the cause, if it adds a known
+// term that the aggregate cannot separate.
+RuleTotals ListRuleTotals(const Aggregate& aggregate, const PlanPtr& input, const PlanPtr& scan);
+
+}  // namespace tercet

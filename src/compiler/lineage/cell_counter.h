@@ -1,0 +1,35 @@
+// Adds to an aggregate the calls that tell whether a cell (cells.h) rests on one row or one entity.
+#pragma once
+
+#include <vector>
+
+#include "compiler/lineage/summed_rows.h"
+
+namespace tercet {
+
+class CellCounter {
+ public:
+  // `input` replaces that of the Aggregate `plan`. `analyzer` and `next_id` must outlive the object.
+  CellCounter(const PlanPtr& plan, PlanPtr input, PlanAnalyzer& analyzer, ColumnId& next_id);
+
+  // Appends tests, of which one holds if `cell` has exactly one row or entity of `source`, or too few rows.
+  void AppendViolations(ExpressionPtr cell, const HiddenSource& source, bool needs_three_rows,
+                        std::vector<ExpressionPtr>& violations);
+  // Compares the number of rows in `cell` with `row_count`.
+  ExpressionPtr CompareCount(Function comparison, const ExpressionPtr& cell, int row_count);
+
+  // The aggregate with the calls that those expressions read.
+  PlanPtr BuildNode() const { return MakeNode(aggregate_, {input_}, columns_); }
+
+ private:
+  ExpressionPtr CompareExtremes(Function comparison, const ExpressionPtr& key, const ExpressionPtr& cell);
+  ExpressionPtr AddCall(AggregateCall call, const ExpressionPtr& cell, const SqlType& type);
+
+  Aggregate aggregate_;
+  std::vector<PlanColumn> columns_;
+  const PlanPtr input_;
+  PlanAnalyzer& analyzer_;
+  ColumnId& next_id_;
+};
+
+}  // namespace tercet

@@ -1,0 +1,171 @@
+#include "compiler/lineage/divisions.h"
+
+#include <algorithm>
+#include <array>
+
+#include "plan/expression_traits.h"
+
+namespace tercet {
+namespace {
+
+struct Term {
+  ExpressionPtr value;
+  bool is_subtracted = false;
+};
+
+ExpressionPtr MakeZero(const SqlType& type) {
+  return MakeConstant(IsExactType(type) ? SqlValue(BigInt(0)) : SqlValue(0.0), type);
+}
+
+ExpressionPtr JoinConjuncts(const std::vector<ExpressionPtr>& predicates) {
+  std::vector<ExpressionPtr> conjuncts;
+  for (const ExpressionPtr& predicate : predicates) AppendConjuncts(predicate, {}, conjuncts);
+  return MakeConjunction(std::move(conjuncts));
+}
+
+bool CanFailOrOverflow(const ExpressionPtr& condition) {
+  using enum Function;
+  return CanFail(condition) ||
+         std::ranges::any_of(std::array{kAdd, kSubtract, kMultiply, kIntegerDivide, kModulo, kAbs, kRound},
+                             [&](Function function) { return ContainsCallOf(condition, function); });
+}
+
+// A type in which no sum or difference of `terms` overflows.
+SqlType FindCommonType(const std::vector<Term>& terms) {
+  constexpr int kMaxPrecision = 38;
+  int scale = 0;
+  int integer_digit_count = 0;
+  for (const auto& [value, is_subtracted] : terms) {
+    if (!IsIntegerOrDecimal(value->type)) return kDoubleType;
+    scale = std::max(scale, value->type.scale);
+    const auto digit_count = static_cast<int>(GetTypeRange(value->type).maximum.get_str().size());
+    integer_digit_count = std::max(integer_digit_count, digit_count - value->type.scale + 1);
+  }
+  const bool is_narrow = integer_digit_count + scale <= kMaxInt64Precision;
+  if (integer_digit_count + scale > kMaxPrecision) return kDoubleType;
+  if (scale == 0) return is_narrow ? kBigintType : kHugeintType;
+  return MakeDecimalType(is_narrow ? kMaxInt64Precision : kMaxPrecision, scale);
+}
+
+class DivisionLister {
+ public:
+  explicit DivisionLister(const std::vector<Summand>& summands)
+      : summands_(summands), values_(ListValues(summands)) {}
+
+  std::vector<Division> ListAll() {
+    if (std::ranges::any_of(summands_, [](const Summand& summand) { return !summand.value; }))
+      divisions_.push_back(DivideRows({Term()}));
+    AppendCombinations({}, 0);
+    return divisions_;
+  }
+
+ private:
+  // Extends `terms` by the values from `first_index` on. The first term is never subtracted.
+  void AppendCombinations(const std::vector<Term>& terms, size_t first_index) {
+    if (terms.size() == 2 && values_.size() > kMaxCombinedValueCount) return;
+    for (size_t index = first_index; index < values_.size(); ++index) {
+      for (const bool is_subtracted : {false, true}) {
+        if (is_subtracted && terms.empty()) continue;
+        std::vector<Term> extended = terms;
+        extended.push_back({values_[index], is_subtracted});
+        SetAmount(extended, divisions_.emplace_back(DivideRows(extended)));
+        AppendCombinations(extended, index + 1);
+      }
+    }
+  }
+
+  // The distinct conditions under which `value` is summed.
+  std::vector<ExpressionPtr> ListConditions(const ExpressionPtr& value) const {
+    std::vector<ExpressionPtr> conditions;
+    for (const Summand& summand : summands_) {
+      if (value && summand.value ? AreEqual(summand.value, value) : value == summand.value)
+        FindOrAppend(conditions, CombineConditions(summand.conditions));
+    }
+    return conditions;
+  }
+
+  ExpressionPtr MakeSummedTest(const ExpressionPtr& value) const {
+    const std::vector<ExpressionPtr> conditions = ListConditions(value);
+    if (ContainsEqual(conditions, MakeBoolean(true))) return MakeBoolean(true);
+    return conditions.size() == 1 ? conditions[0] : MakePredicate(Function::kOr, conditions);
+  }
+
+  Division DivideRows(const std::vector<Term>& terms) const {
+    Division division{.is_nonzero = MakeBoolean(true)};
+    std::vector<ExpressionPtr> summed_tests;
+    for (const Term& term : terms) {
+      summed_tests.push_back(MakeSummedTest(term.value));
+      const std::vector<ExpressionPtr> conditions = ListConditions(term.value);
+      for (const ExpressionPtr& condition : conditions) {
+        if (conditions.size() > 1 && !IsConstant(condition))
+          FindOrAppend(division.predicates,
+                       MakePredicate(Function::kCoalesce, {condition, MakeBoolean(false)}));
+      }
+    }
+    division.is_summed = JoinConjuncts(summed_tests);
+    return division;
+  }
+
+  // A computed value can fail in the rows that no sum reads.
+  ExpressionPtr RestrictValue(const ExpressionPtr& value) const {
+    const ExpressionPtr is_summed = MakeSummedTest(value);
+    if (IsColumn(value) || IsConstant(is_summed, 1)) return value;
+    return MakeCase({is_summed, value, MakeConstant({}, value->type)});
+  }
+
+  void SetAmount(const std::vector<Term>& terms, Division& division) const {
+    using enum Function;
+    const SqlType type = terms.size() == 1 ? terms[0].value->type : FindCommonType(terms);
+    std::vector<ExpressionPtr> operands;
+    for (const auto& [value, is_subtracted] : terms) {
+      ExpressionPtr operand = MakeCast(RestrictValue(value), type);
+      if (terms.size() > 1) operand = MakeFunction(kCoalesce, {operand, MakeZero(type)}, type);
+      division.amount =
+          operands.empty() ? operand
+                           : MakeFunction(is_subtracted ? kSubtract : kAdd, {division.amount, operand}, type);
+      operands.push_back(operand);
+    }
+    division.value_count = terms.size();
+    division.is_nonzero = MakePredicate(kNotEqual, {division.amount, MakeZero(type)});
+    if (type != kDoubleType || terms.size() == 1) return;
+    // DOUBLE terms that cancel leave a rounding error.
+    constexpr double kRelativeError = 1e-12;
+    const ExpressionPtr error = MakeFunction(
+        kMultiply, {MakeFunction(kAbs, {operands.front()}, type), MakeConstant(kRelativeError, type)}, type);
+    division.is_nonzero = MakePredicate(kGreater, {MakeFunction(kAbs, {division.amount}, type), error});
+  }
+
+  const std::vector<Summand>& summands_;
+  const std::vector<ExpressionPtr> values_;
+  std::vector<Division> divisions_;
+};
+
+}  // namespace
+
+ExpressionPtr Division::MakeContribution() const { return JoinConjuncts({is_summed, is_nonzero}); }
+
+ExpressionPtr CombineConditions(const std::vector<ExpressionPtr>& conditions) {
+  std::vector<ExpressionPtr> conjuncts;
+  for (const ExpressionPtr& condition : conditions) {
+    if (!conjuncts.empty() && CanFailOrOverflow(condition)) {
+      conjuncts = {MakeCase({MakeConjunction(conjuncts), condition, MakeBoolean(false)})};
+    } else {
+      conjuncts.push_back(condition);
+    }
+  }
+  return MakeConjunction(std::move(conjuncts));
+}
+
+std::vector<ExpressionPtr> ListValues(const std::vector<Summand>& summands) {
+  std::vector<ExpressionPtr> values;
+  for (const Summand& summand : summands) {
+    if (summand.value) FindOrAppend(values, summand.value);
+  }
+  return values;
+}
+
+std::vector<Division> ListDivisions(const std::vector<Summand>& summands) {
+  return DivisionLister(summands).ListAll();
+}
+
+}  // namespace tercet

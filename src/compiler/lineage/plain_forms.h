@@ -1,0 +1,71 @@
+// The allow-list of a guarded aggregate's filters, groups and join keys. Each depends on one hidden column at
+// most, so none can select a row by one column and show another.
+//
+//   category     a time, or few values       a label, a key, and any comparisons with constants
+//   quantity     another number, or summed   one comparison by order, or with 0; a key unless it is summed
+//   identifier   a declared key, or a name   a key
+//
+// Any column may be tested for NULL. A column that a join looks up in a table without hidden columns depends
+// on the join's key. The recipient could have stored any expression of such columns, so all are permitted.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "compiler/lineage/summed_rows.h"
+
+namespace tercet {
+
+// Each check throws DetailError. The arguments must outlive the object.
+class PlainFormChecker {
+ public:
+  PlainFormChecker(const SummedRows& rows, const ColumnSet& summed_columns, const Catalog& catalog,
+                   const std::string& recipient);
+
+  // Checks the joins and the filters. It must precede the other checks.
+  void CheckRows();
+  void CheckLabel(const ExpressionPtr& label);
+  // Returns the hidden column on which `test` depends.
+  std::optional<ColumnId> CheckTest(const ExpressionPtr& test);
+
+  // The hidden columns that the checked forms use as they would a customer's ID, whether or not it is one.
+  const ColumnSet& GetUndeclaredKeys() const { return undeclared_keys_; }
+
+ private:
+  enum class ColumnKind { kCategory, kQuantity, kIdentifier };
+  struct Operands {
+    ColumnSet hidden;
+    ColumnSet looked_up;
+    ColumnSet determinants;  // `hidden`, and the hidden keys of `looked_up`
+  };
+
+  Operands TraceOperands(const ExpressionPtr& expression) const;
+  // Like TraceOperands. Refuses several determinants.
+  Operands TraceSingleOperand(const ExpressionPtr& expression) const;
+  bool IsHidden(ColumnId column) const;
+  const TableDefinition& GetTable(ColumnId column) const;
+  bool HasDeclaredCustomers(ColumnId column) const;
+  ColumnKind GetKind(ColumnId column) const;
+  [[noreturn]] void RefuseColumn(ColumnId column, std::string_view use) const;
+  // The hidden column that `value` is, apart from widening casts and the period of a time.
+  ColumnId GetPlainColumn(const ExpressionPtr& value) const;
+  void CheckLookups(const ColumnSet& columns, std::string_view use) const;
+  void CheckJoin(const KeyMatch& match);
+  // Adds to `comparisons` those in `test` that read a hidden column.
+  void CollectComparisons(const ExpressionPtr& test, std::set<ExpressionPtr>& visited,
+                          std::set<ExpressionPtr>& comparisons) const;
+  void CheckComparison(const ExpressionPtr& comparison);
+
+  const SummedRows& rows_;
+  const ColumnSet& summed_columns_;
+  const Catalog& catalog_;
+  const std::string& recipient_;
+  std::map<ColumnId, ColumnReference> origins_;  // of the scanned columns and their copies
+  std::map<ColumnId, ColumnSet> lookup_keys_;    // the determinants of each column that a join looks up
+  std::map<ColumnId, ColumnId> key_copies_;      // the looked up columns that equal a hidden one
+  ColumnSet undeclared_keys_;
+};
+
+}  // namespace tercet
