@@ -107,6 +107,10 @@ class TotalFinder {
           IsGrandTotal(candidate.number))
         AddLine(candidate.line_number);
     }
+    // Small summands reach almost any number on their way.
+    Evidence evidence(profile_.candidates[0].number, profile_.first_group, type_, profile_.step);
+    evidence.odds /= static_cast<double>(std::max<uint64_t>(evidence.summand_count, 1));
+    if (evidence.IsConclusive() && evidence.odds >= 1000) AddLine(profile_.candidates[0].line_number);
     const auto [min, negated_max] = profile_.minima;
     if (IsGrandTotal(min.first)) AddLine(min.second);
     if (IsGrandTotal(-negated_max.first)) AddLine(negated_max.second);
@@ -210,6 +214,8 @@ void SumProfile::AddNumber(__int128 number, uint64_t line_number, bool is_marked
   const Candidate candidate{line_number, number, sum};
   if (number != 0 && (is_marked || IsDominant(candidate))) candidates.push_back(candidate);
   sum = sum + MakeSum(number);
+  if (number != 0 && first_group.nonzero_count == 0 && sum.value == 2 * MakeSum(candidates[0].number).value)
+    first_group = sum - MakeSum(candidates[0].number);
   if (step != 1)
     step =
         std::gcd(step, static_cast<uint64_t>(number < 0 ? -static_cast<unsigned __int128>(number) : number));
@@ -221,6 +227,7 @@ void SumProfile::AppendProfile(const SumProfile& other, uint64_t line_offset, co
     const Candidate candidate{line_number + line_offset, number, sum + sum_above};
     if (IsDominant(candidate) || marked_rows.HasLine(candidate.line_number)) candidates.push_back(candidate);
   }
+  if (sum.nonzero_count == 0) first_group = other.first_group;
   sum = sum + other.sum;
   step = std::gcd(step, other.step);
   for (const size_t side : {0, 1})

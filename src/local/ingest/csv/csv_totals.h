@@ -55,7 +55,8 @@ struct SumProfile {
   void AppendProfile(const SumProfile& other, uint64_t line_offset, const MarkedRows& marked_rows);
 
   NumberSum sum;
-  uint64_t step = 0;  // the greatest common divisor of the numbers' lower 64 bits
+  NumberSum first_group;  // the numbers below the first that add up to it, if they are in its part
+  uint64_t step = 0;      // the greatest common divisor of the numbers' lower 64 bits
   // The minimum of the numbers and of their negations, each with the first line that has it.
   std::array<std::pair<__int128, uint64_t>, 2> minima{{{INT64_MAX, 0}, {INT64_MAX, 0}}};
   // Those of marked rows, and those as large as all above together, of which there are at most a few hundred.

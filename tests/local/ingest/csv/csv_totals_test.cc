@@ -65,6 +65,7 @@ TEST(CsvTotalsTest, RefusesATotalOrSubtotalWithAnyLabel) {
       ExpectRefusedTotal(north.rows, FormatTotal(labels, north.cents + rounding_error), south.rows);
     }
   }
+  ExpectRefusedTotal("", FormatTotal("North,Nord", north.cents), north.rows + south.rows);
   for (const std::string type : {"DOUBLE", "FLOAT"})
     ExpectRefusedTotal(north.rows, FormatTotal("North,Nord", north.cents), south.rows, "amount " + type);
 }
