@@ -1,7 +1,9 @@
 #include "common/allocation_retry.h"
 
+#include <gmp.h>
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <chrono>
 #include <cstdlib>
 #include <new>
@@ -31,17 +33,17 @@ bool HasLoweredLimit() {
          GetSoftLimit(RLIMIT_AS) < initial_address_space_limit;
 }
 
-bool HasMemoryForSmallAllocation() {
-  void* volatile memory = std::malloc(kSmallAllocationBytes);
+bool HasMemory(size_t byte_count = kSmallAllocationBytes) {
+  void* volatile memory = std::malloc(byte_count);
   const bool is_allocated = memory != nullptr;
   std::free(memory);
   return is_allocated;
 }
 
 // Returns false once the shortage has outlasted kShortageTimeout.
-bool WaitForMemory() {
+bool WaitForMemory(size_t byte_count = kSmallAllocationBytes) {
   Clock::time_point deadline = Clock::now() + kShortageTimeout;
-  while (!HasMemoryForSmallAllocation()) {
+  while (!HasMemory(byte_count)) {
     if (HasLoweredLimit()) deadline = Clock::now() + kShortageTimeout;
     if (Clock::now() > deadline) return false;
     std::this_thread::sleep_for(kRetryInterval);
@@ -52,7 +54,7 @@ bool WaitForMemory() {
 // `operator new` calls it after each failure, and tries again if it returns. It is not told the size.
 void HandleFailedAllocation() {
   thread_local int attempt_count = 0;
-  if (!HasMemoryForSmallAllocation()) {
+  if (!HasMemory()) {
     attempt_count = 0;
     if (!WaitForMemory()) throw std::bad_alloc();
   }
@@ -61,12 +63,24 @@ void HandleFailedAllocation() {
   throw std::bad_alloc();
 }
 
+// GMP cannot handle a failure, neither as a null pointer nor as an exception. Its own functions abort at
+// once.
+void* ReallocateForGmp(void* memory, size_t /*old_byte_count*/, size_t byte_count) {
+  while (true) {
+    if (void* result = std::realloc(memory, byte_count)) return result;
+    if (!WaitForMemory(std::max(byte_count, kSmallAllocationBytes))) std::abort();
+  }
+}
+
+void* AllocateForGmp(size_t byte_count) { return ReallocateForGmp(nullptr, 0, byte_count); }
+
 }  // namespace
 
 void RetrySmallAllocations() {
   initial_data_limit = GetSoftLimit(RLIMIT_DATA);
   initial_address_space_limit = GetSoftLimit(RLIMIT_AS);
   std::set_new_handler(HandleFailedAllocation);
+  mp_set_memory_functions(AllocateForGmp, ReallocateForGmp, nullptr);
 }
 
 using Destructor = void (*)(void*);

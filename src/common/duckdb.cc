@@ -1,6 +1,6 @@
 #include "common/duckdb.h"
 
-#include <arrow-adbc/adbc.h>  // defines ArrowArray and ArrowSchema
+#include <arrow-adbc/adbc.h>  // defines ArrowSchema
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -206,10 +206,7 @@ std::optional<ResultBatch> ResultStream::ReadBatch() {
     state_->has_ended = true;  // DuckDB reports an error if it is asked again after the end
     return std::nullopt;
   }
-  const OwnedHandle<api::DestroyArrowOptions> options(api::CopyArrowOptions(&state_->result));
-  ArrowArray array{};
-  CheckExport(api::ExportChunk(options.handle, chunk.handle, &array));
-  return ResultBatch(array, state_->layouts);
+  return ResultBatch(chunk.handle, state_->layouts);
 }
 
 struct DuckDbConnection::State {

@@ -3,7 +3,6 @@
 
 #include <cstdint>
 
-struct ArrowArray;
 struct ArrowSchema;
 
 namespace tercet::duckdb_api {
@@ -74,10 +73,9 @@ void DestroyResult(Result* result) asm("duckdb_destroy_result");
 
 Handle CopyArrowOptions(Result* result) asm("duckdb_result_get_arrow_options");
 void DestroyArrowOptions(Handle* options) asm("duckdb_destroy_arrow_options");
-// Both return an error's data, or null.
+// Returns an error's data, or null.
 Handle ExportSchema(Handle options, Handle* types, const char** names, uint64_t column_count,
                     ArrowSchema* schema) asm("duckdb_to_arrow_schema");
-Handle ExportChunk(Handle options, Handle chunk, ArrowArray* array) asm("duckdb_data_chunk_to_arrow");
 const char* GetErrorMessage(Handle error) asm("duckdb_error_data_message");
 void DestroyError(Handle* error) asm("duckdb_destroy_error_data");
 

@@ -5,6 +5,7 @@
 #include <map>
 #include <string>
 
+#include "common/duckdb_api.h"
 #include "common/error.h"
 
 namespace tercet {
@@ -42,6 +43,13 @@ ColumnLayout GetExtensionLayout(const std::string& name, const std::string& para
   return {};
 }
 
+// DuckDB stores a DECIMAL in the smallest integer type that holds all its digits.
+size_t GetDecimalByteWidth(int precision) {
+  if (precision <= 4) return 2;
+  if (precision <= 9) return 4;
+  return precision <= 18 ? 8 : 16;
+}
+
 BigInt ConvertToBigInt(__int128 value, bool is_unsigned) {
   if (!is_unsigned && value == static_cast<int64_t>(value)) return static_cast<int64_t>(value);
   BigInt result =
@@ -67,18 +75,31 @@ ColumnLayout GetColumnLayout(const ArrowSchema& schema) {
   }
   const std::string format = schema.format;
   if (format.starts_with("d:")) {  // "d:precision,scale,128"
-    return {MakeDecimalType(std::stoi(format.substr(2)), std::stoi(format.substr(format.find(',') + 1))), 16};
+    const int precision = std::stoi(format.substr(2));
+    return {MakeDecimalType(precision, std::stoi(format.substr(format.find(',') + 1))),
+            GetDecimalByteWidth(precision)};
   }
   const auto layout = kLayouts.find(format);
   return layout == kLayouts.end() ? ColumnLayout{} : layout->second;
 }
 
-ResultColumn::ResultColumn(ColumnLayout layout, const ArrowArray& array)
-    : layout_(std::move(layout)), offset_(array.offset) {
+ResultColumn::ResultColumn(ColumnLayout layout, void* vector, size_t row_count) : layout_(std::move(layout)) {
   if (layout_.type.kind == TypeKind::kOther) return;
-  if (array.null_count != 0) validity_ = static_cast<const uint8_t*>(array.buffers[0]);
-  values_ = static_cast<const char*>(array.buffers[1]);
-  if (layout_.type.kind == TypeKind::kVarchar) characters_ = static_cast<const char*>(array.buffers[2]);
+  if (const uint64_t* mask = duckdb_api::GetValidityMask(vector))
+    validity_.assign(mask, mask + (row_count + 63) / 64);
+  void* data = duckdb_api::GetVectorData(vector);
+  if (layout_.type.kind != TypeKind::kVarchar) {
+    values_.assign(static_cast<const char*>(data), row_count * layout_.byte_width);
+    return;
+  }
+  auto* strings = static_cast<duckdb_api::String*>(data);
+  offsets_.resize(row_count + 1);
+  for (size_t row = 0; row < row_count; ++row)
+    offsets_[row + 1] = offsets_[row] + (IsNull(row) ? 0 : strings[row].length);
+  values_.reserve(offsets_.back());
+  for (size_t row = 0; row < row_count; ++row) {
+    if (!IsNull(row)) values_.append(duckdb_api::GetStringData(&strings[row]), strings[row].length);
+  }
 }
 
 SqlValue ResultColumn::GetValue(size_t row) const {
@@ -89,17 +110,13 @@ SqlValue ResultColumn::GetValue(size_t row) const {
   return ConvertToBigInt(GetInteger(row), layout_.is_unsigned);
 }
 
-ResultBatch::ResultBatch(const ArrowArray& array, std::span<const ColumnLayout> layouts)
-    : array_(new ArrowArray(array), [](ArrowArray* owned) {
-        owned->release(owned);
-        delete owned;
-      }) {
-  columns_.reserve(layouts.size());
-  for (size_t index = 0; index < layouts.size(); ++index) {
-    columns_.emplace_back(layouts[index], *array_->children[index]);
-  }
+ResultBatch::ResultBatch(void* chunk, std::span<const ColumnLayout> layouts)
+    : row_count_(duckdb_api::CountChunkRows(chunk)) {
+  std::vector<ResultColumn> columns;
+  columns.reserve(layouts.size());
+  for (const ColumnLayout& layout : layouts)
+    columns.emplace_back(layout, duckdb_api::GetChunkVector(chunk, columns.size()), row_count_);
+  columns_ = std::make_shared<const std::vector<ResultColumn>>(std::move(columns));
 }
-
-size_t ResultBatch::GetRowCount() const { return array_->length; }
 
 }  // namespace tercet

@@ -1,16 +1,19 @@
-// Typed access to the Arrow record batches that DuckDB produces.
+// Typed access to the chunks of rows that DuckDB produces.
+//
+// The values are copied here, because DuckDB's export to Arrow does not check its allocations, and crashes if
+// one is refused.
 #pragma once
 
 #include <cstdint>
 #include <cstring>
 #include <memory>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
 #include "common/sql_type.h"
 
-struct ArrowArray;
 struct ArrowSchema;
 
 namespace tercet {
@@ -25,17 +28,16 @@ struct ColumnLayout {
 // Expects the schema that DuckDB exports with arrow_lossless_conversion and arrow_large_buffer_size.
 ColumnLayout GetColumnLayout(const ArrowSchema& schema);
 
-// A view of one column, valid while its ResultBatch lives. The typed getters check neither the type nor
-// `row`, and return an unspecified value for NULL.
+// The typed getters check neither the type nor `row`, and return an unspecified value for NULL.
 class ResultColumn {
  public:
-  ResultColumn(ColumnLayout layout, const ArrowArray& array);
+  // Copies the first `row_count` values of `vector`, a duckdb_vector.
+  ResultColumn(ColumnLayout layout, void* vector, size_t row_count);
 
   const SqlType& GetType() const { return layout_.type; }
 
   bool IsNull(size_t row) const {
-    const size_t bit = row + offset_;
-    return validity_ != nullptr && ((validity_[bit / 8] >> (bit % 8)) & 1) == 0;
+    return !validity_.empty() && ((validity_[row / 64] >> (row % 64)) & 1) == 0;
   }
 
   // Any exact type; a DECIMAL is unscaled. A UHUGEINT above 2^127 - 1 wraps around.
@@ -57,7 +59,7 @@ class ResultColumn {
   double GetDouble(size_t row) const { return Load<double>(row); }
 
   std::string_view GetString(size_t row) const {
-    return {characters_ + Load<int64_t>(row), characters_ + Load<int64_t>(row + 1)};
+    return {values_.data() + offsets_[row], values_.data() + offsets_[row + 1]};
   }
 
   // Any type but TypeKind::kOther. Allocates, so bulk readers prefer the typed getters.
@@ -67,29 +69,28 @@ class ResultColumn {
   template <typename Value>
   Value Load(size_t row) const {
     Value value;
-    std::memcpy(&value, values_ + (row + offset_) * sizeof(Value), sizeof(Value));
+    std::memcpy(&value, values_.data() + row * sizeof(Value), sizeof(Value));
     return value;
   }
 
   ColumnLayout layout_;
-  size_t offset_ = 0;
-  const uint8_t* validity_ = nullptr;  // null if no value is NULL
-  const char* values_ = nullptr;       // for kVarchar, offsets into characters_
-  const char* characters_ = nullptr;
+  std::vector<uint64_t> validity_;  // empty if no value is NULL
+  std::string values_;
+  std::vector<size_t> offsets_;  // for kVarchar: the start of each value in values_, then the end of the last
 };
 
 // Owns its memory, so it may outlive its stream. Copies share that memory.
 class ResultBatch {
  public:
-  // Takes ownership of `array`, a struct array with one child per layout.
-  ResultBatch(const ArrowArray& array, std::span<const ColumnLayout> layouts);
+  // Copies `chunk`, a duckdb_data_chunk with one vector per layout.
+  ResultBatch(void* chunk, std::span<const ColumnLayout> layouts);
 
-  size_t GetRowCount() const;
-  const ResultColumn& GetColumn(size_t index) const { return columns_.at(index); }
+  size_t GetRowCount() const { return row_count_; }
+  const ResultColumn& GetColumn(size_t index) const { return columns_->at(index); }
 
  private:
-  std::shared_ptr<ArrowArray> array_;
-  std::vector<ResultColumn> columns_;
+  size_t row_count_;
+  std::shared_ptr<const std::vector<ResultColumn>> columns_;
 };
 
 }  // namespace tercet

@@ -11,6 +11,7 @@
 #include "catalog/publisher_copy.h"
 #include "common/error.h"
 #include "common/threads.h"
+#include "compiler/compilation_size.h"
 #include "compiler/disclosures.h"
 #include "compiler/import/disclosure_rules.h"
 #include "compiler/import/importer.h"
@@ -23,6 +24,7 @@
 #include "compiler/search/plan_search.h"
 #include "compiler/search_results.h"
 #include "plan/analysis/nan_sign.h"
+#include "plan/constant_bytes.h"
 
 namespace tercet {
 namespace {
@@ -49,6 +51,13 @@ void CheckSnapshots(const Catalog& catalog, const std::string& table_name) {
   }
 }
 
+Catalog MakeBatchCatalog(const Catalog& catalog, const CompileOptions& options) {
+  Catalog batch_catalog = AddPublisherCopies(RemoveOwners(catalog, options.absent_owners));
+  uint64_t& max_task_rows = batch_catalog.federation.limits.max_task_rows;
+  max_task_rows = (max_task_rows + options.sort_divisor - 1) / options.sort_divisor;
+  return batch_catalog;
+}
+
 class BatchCompiler {
  public:
   // Searches only if `alternatives` is empty, and then sets it to the results, by query.
@@ -65,13 +74,14 @@ class BatchCompiler {
     for (const QueryText& text : texts) {
       queries_.push_back({.name = text.name});
       negative_nan_outputs_.emplace_back();
-      bound_queries_.emplace_back();
+      imported_bytes_.emplace_back();
       searches_.push_back(std::make_unique<PlanSearch>(catalog_, database_, options_));
     }
     ForEachAcceptedQuery([&](size_t index) {
-      Query imported = ImportAndCheck(texts[index].sql, index);
-      searches_[index]->RunFirstTrial(std::move(imported), bound_queries_[index].read_columns,
-                                      alternatives_[index]);
+      const BoundQuery bound = BindQuery(database_, catalog_.federation, texts[index].sql);
+      Query imported = ImportAndCheck(bound, index);
+      imported_bytes_[index] = CountConstantBytes(imported.root);
+      searches_[index]->RunFirstTrial(std::move(imported), bound.read_columns, alternatives_[index]);
     });
     SearchPlans();
     if (options_.defers_plan_refusals) return {.queries = std::move(queries_)};
@@ -79,6 +89,16 @@ class BatchCompiler {
     Trial& trial = searches_.front()->GetBestTrial();
     DescribeOutputs({trial.lowered.output});
     return trial.lowering->TakePlan(std::move(trial.program), std::move(queries_), trial.lowered.layouts);
+  }
+
+  // `plan` is the result of Compile for one query.
+  CompilationSize MeasureSize(const BatchPlan& plan) const {
+    // With defers_plan_refusals, only the trial has a program.
+    return {
+        .constant_bytes = database_.CountCachedBytes() + imported_bytes_.front() + CountConstantBytes(plan),
+        .operation_count =
+            std::max(plan.program.operations.size(),
+                     searches_.front() ? searches_.front()->GetBestTrial().program.operations.size() : 0)};
   }
 
  private:
@@ -104,10 +124,8 @@ class BatchCompiler {
     RunInParallel(indexes.size(), run_step, CountThreads());
   }
 
-  Query ImportAndCheck(const std::string& sql, size_t index) {
+  Query ImportAndCheck(const BoundQuery& bound, size_t index) {
     QueryPlan& query = queries_[index];
-    bound_queries_[index] = BindQuery(database_, catalog_.federation, sql);
-    const BoundQuery& bound = bound_queries_[index];
     for (const std::string& table : AddDomainTables(catalog_.federation, bound.read_columns))
       CheckSnapshots(catalog_, table);
     Query imported = ImportUnruledQuery(database_, catalog_, bound);
@@ -196,6 +214,8 @@ class BatchCompiler {
       // Whether a query is refused must not depend on the rest of the batch.
       const bool searches = !options_.decision_seed && !is_replay_;
       if (searches) search.ImprovePlan(trial.refusal ? KeyListUses() : key_list_uses);
+      // See FindExceededLimit.
+      if (trial.cost && catalog_.federation.replacement) search.GetBestTrial().refusal.reset();
       if (trial.refusal) throw UserError(search.DescribeRefusal());
     });
     // A query pays more for a key list that other queries have stopped using.
@@ -256,7 +276,7 @@ class BatchCompiler {
   const bool is_replay_;
   PublicDatabase database_;
   std::vector<QueryPlan> queries_;
-  std::vector<BoundQuery> bound_queries_;                // parallel to `queries_`
+  std::vector<uint64_t> imported_bytes_;                 // parallel to `queries_`
   std::vector<std::vector<bool>> negative_nan_outputs_;  // by query, then by output
   std::vector<std::unique_ptr<PlanSearch>> searches_;    // parallel to `queries_`
 };
@@ -271,9 +291,7 @@ BatchPlan CompileBatch(const Catalog& catalog, const std::vector<QueryText>& que
 
 BatchPlan CompileBatch(const Catalog& catalog, const std::vector<QueryText>& queries,
                        const CompileOptions& options, SearchResults& results) {
-  Catalog batch_catalog = AddPublisherCopies(RemoveOwners(catalog, options.absent_owners));
-  uint64_t& max_task_rows = batch_catalog.federation.limits.max_task_rows;
-  max_task_rows = (max_task_rows + options.sort_divisor - 1) / options.sort_divisor;
+  const Catalog batch_catalog = MakeBatchCatalog(catalog, options);
   if (!results.alternatives.empty()) {
     BatchPlan plan = BatchCompiler(batch_catalog, options, results.alternatives).Compile(queries);
     // Only a search tries the alternatives of a refused query.
@@ -285,6 +303,16 @@ BatchPlan CompileBatch(const Catalog& catalog, const std::vector<QueryText>& que
   BatchPlan plan = BatchCompiler(batch_catalog, options, results.alternatives).Compile(queries);
   results.plan_hash = plan.hash;
   return plan;
+}
+
+QueryPlan CompileAndMeasureQuery(const Catalog& catalog, const QueryText& query,
+                                 const CompileOptions& options, CompilationSize& size) {
+  const Catalog batch_catalog = MakeBatchCatalog(catalog, options);
+  std::vector<Alternatives> alternatives;
+  BatchCompiler compiler(batch_catalog, options, alternatives);
+  BatchPlan plan = compiler.Compile({query});
+  size = compiler.MeasureSize(plan);
+  return std::move(plan.queries.front());
 }
 
 }  // namespace tercet

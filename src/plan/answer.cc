@@ -1,5 +1,6 @@
 #include "plan/answer.h"
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cmath>
@@ -42,17 +43,14 @@ BigInt TakeBits(BigInt& bits, size_t bit_count) {
 }
 
 // A row is the concatenation of its bits in `fields`, of which the first has the error word and the validity.
-Answer DecodeRows(const std::vector<OutputColumn>& columns, std::span<const ClearColumn> fields,
-                  bool are_valid_rows_first) {
-  Answer answer;
-  for (const OutputColumn& column : columns) {
-    answer.rows.column_names.push_back(column.name);
-    answer.rows.column_types.push_back(column.type);
-  }
+std::optional<std::string> VisitRows(const std::vector<OutputColumn>& columns,
+                                     std::span<const ClearColumn> fields, bool are_valid_rows_first,
+                                     const std::function<bool(SqlRow)>& visit) {
+  std::optional<std::string> error;
   for (size_t row = 0; row < fields.front().row_count; ++row) {
     BigInt bits = fields.front().GetValue(row);
     const uint64_t error_planes = TakeBits(bits, kOutputErrorPlaneCount).get_ui();
-    if (error_planes != 0) answer.error = GetErrorMessage(error_planes);
+    if (error_planes != 0) error = GetErrorMessage(error_planes);
     if (TakeBits(bits, 1) == 0) {
       if (are_valid_rows_first) break;
       continue;
@@ -62,7 +60,7 @@ Answer DecodeRows(const std::vector<OutputColumn>& columns, std::span<const Clea
       bits |= field.GetValue(row) << bit_count;
       bit_count += field.bit_width;
     }
-    SqlRow& values = answer.rows.rows.emplace_back();
+    SqlRow values;
     for (const OutputColumn& column : columns) {
       const bool is_present = TakeBits(bits, 1) != 0;
       const BigInt encoded = TakeBits(bits, GetEncodedRange(column.type, column.bounds).GetBitWidth());
@@ -71,11 +69,56 @@ Answer DecodeRows(const std::vector<OutputColumn>& columns, std::span<const Clea
           column.is_nan_negative && real != nullptr && std::isnan(*real))
         *real = std::copysign(*real, -1.0);
     }
+    if (!visit(std::move(values))) break;
   }
+  return error;
+}
+
+Answer DecodeRows(const std::vector<OutputColumn>& columns, std::span<const ClearColumn> fields,
+                  bool are_valid_rows_first) {
+  Answer answer;
+  for (const OutputColumn& column : columns) {
+    answer.rows.column_names.push_back(column.name);
+    answer.rows.column_types.push_back(column.type);
+  }
+  answer.error = VisitRows(columns, fields, are_valid_rows_first, [&](SqlRow row) {
+    answer.rows.rows.push_back(std::move(row));
+    return true;
+  });
   return answer;
 }
 
+// A value has one word. A DOUBLE has a second one. So do a string and a long integer, followed by their text.
+uint64_t GetMaxValueBytes(const OutputColumn& column) {
+  constexpr uint64_t kWordBytes = 8;
+  constexpr size_t kMaxShortIntegerBits = 60;
+  const ValueBounds& bounds = column.bounds;
+  if (column.type.kind == TypeKind::kDouble) return 2 * kWordBytes;
+  if (IsExactType(column.type)) {
+    const BigInt magnitude = bounds.range.GetMagnitude();
+    return GetBitLength(magnitude) <= kMaxShortIntegerBits ? kWordBytes
+                                                           : 2 * kWordBytes + 1 + magnitude.get_str().size();
+  }
+  if (!bounds.domain) return 2 * kWordBytes + bounds.max_length;
+  size_t max_length = 0;
+  for (const SqlValue& value : *bounds.domain)
+    max_length = std::max(max_length, std::get<std::string>(value).size());
+  return 2 * kWordBytes + max_length;
+}
+
 }  // namespace
+
+uint64_t GetMaxRowBytes(const std::vector<OutputColumn>& columns) {
+  uint64_t byte_count = 0;
+  for (const OutputColumn& column : columns) byte_count += GetMaxValueBytes(column);
+  return byte_count;
+}
+
+std::optional<std::string> VisitAnswerRows(const std::vector<OutputColumn>& columns,
+                                           const ClearColumn& output,
+                                           const std::function<bool(SqlRow)>& visit) {
+  return VisitRows(columns, {&output, 1}, /*are_valid_rows_first=*/true, visit);
+}
 
 Answer DecodeAnswer(const std::vector<OutputColumn>& columns, const ClearColumn& output) {
   return DecodeRows(columns, {&output, 1}, /*are_valid_rows_first=*/true);

@@ -12,6 +12,7 @@
 #include "common/duckdb.h"
 #include "common/error.h"
 #include "common/wide_integers.h"
+#include "plan/constant_bytes.h"
 #include "plan/plan_rewriting.h"
 #include "plan/sql_printer.h"
 
@@ -163,6 +164,18 @@ std::optional<std::vector<SqlValue>> PublicDatabase::EvaluateExpression(
     values.reset();
   }
   return state_->expression_results[sql] = std::move(values);
+}
+
+uint64_t PublicDatabase::CountCachedBytes() const {
+  const std::scoped_lock lock(state_->mutex);
+  uint64_t byte_count = 0;
+  for (const auto& [sql, rows] : state_->plan_results) {
+    byte_count += sql.size();
+    for (const SqlRow& row : rows) byte_count += CountConstantBytes(row);
+  }
+  for (const auto& [sql, values] : state_->expression_results)
+    byte_count += sql.size() + (values ? CountConstantBytes(*values) : 0);
+  return byte_count;
 }
 
 }  // namespace tercet

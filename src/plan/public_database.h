@@ -35,6 +35,8 @@ class PublicDatabase {
   std::optional<std::vector<SqlValue>> EvaluateExpression(const ExpressionPtr& expression,
                                                           const std::vector<PlanColumn>& columns,
                                                           const std::vector<SqlRow>& rows);
+  // The CountConstantBytes of the cached results, and the bytes of their statements.
+  uint64_t CountCachedBytes() const;
 
  private:
   struct State;

@@ -5,9 +5,12 @@
 
 #include <chrono>
 #include <cstdlib>
+#include <functional>
 #include <latch>
 #include <string>
 #include <thread>
+
+#include "common/big_int.h"
 
 // AddressSanitizer's allocator ends the process instead of returning null.
 #ifndef __SANITIZE_ADDRESS__
@@ -27,32 +30,45 @@ void* AllocateAllMemory() {
   return list;
 }
 
-// Returns 0 if a thread initialized a thread_local object during a shortage of 200 ms.
-int UseThreadLocalWithoutMemory() {
+// Returns 0 if `step` returned true on a thread that ran it during a shortage of 200 ms.
+int RunWithoutMemory(const std::function<bool()>& step) {
   RetrySmallAllocations();
   rlimit limit{};
   getrlimit(RLIMIT_DATA, &limit);
   std::latch shortage_start(1);
   void* volatile allocations = nullptr;
-  std::string result;
+  bool has_succeeded = false;
   std::thread thread([&] {
     const rlimit lowered_limit{4096, limit.rlim_max};
     setrlimit(RLIMIT_DATA, &lowered_limit);
     allocations = AllocateAllMemory();
     shortage_start.count_down();
-    thread_local std::string text;
-    result = text.append("value");
+    has_succeeded = step();
   });
   shortage_start.wait();
   std::this_thread::sleep_for(std::chrono::milliseconds(200));
   setrlimit(RLIMIT_DATA, &limit);
   thread.join();
-  return result == "value" ? 0 : 1;
+  return has_succeeded ? 0 : 1;
 }
 
 TEST(AllocationRetryDeathTest, ThreadLocalObjectWaitsForMemory) {
   GTEST_FLAG_SET(death_test_style, "threadsafe");
-  EXPECT_EXIT(std::_Exit(UseThreadLocalWithoutMemory()), testing::ExitedWithCode(0), "");
+  const auto use_thread_local = [] {
+    thread_local std::string text;
+    return text.append("value") == "value";
+  };
+  EXPECT_EXIT(std::_Exit(RunWithoutMemory(use_thread_local)), testing::ExitedWithCode(0), "");
+}
+
+TEST(AllocationRetryDeathTest, BigIntWaitsForMemory) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const auto use_big_int = [] {
+    BigInt value = 1;
+    value <<= 1000;
+    return GetBitLength(value) == 1001;
+  };
+  EXPECT_EXIT(std::_Exit(RunWithoutMemory(use_big_int)), testing::ExitedWithCode(0), "");
 }
 
 }  // namespace

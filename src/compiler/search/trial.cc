@@ -8,6 +8,8 @@
 
 #include "common/error.h"
 #include "compiler/lowering/index_sharing.h"
+#include "plan/analysis/dependency_graph.h"
+#include "plan/answer.h"
 #include "plan/plan_rewriting.h"
 
 namespace tercet {
@@ -22,17 +24,17 @@ constexpr uint64_t kWorkPerPlanNode = 500;
 constexpr uint64_t kWorkPerAddedOperation = 2;
 constexpr uint64_t kWorkPerProgramOperation = 4;
 
-void CheckLimits(const Limits& limits, const QueryCost& cost, const std::vector<std::string>& steps) {
-  const auto check = [&](const char* name, uint64_t value, uint64_t limit) {
-    if (value <= limit) return;
-    throw UserError(fmt::format(
-        "the plan needs {}, more than limits.{} = {}; aggregate before joining, declare `keys`, "
-        "`domains`, `ranges` or `unique` for its columns, or raise the limit. Its operators are:\n{}",
-        value, name, limit, fmt::join(steps, "\n")));
-  };
-  check("max_shared_rows", cost.shared_rows, limits.max_shared_rows);
-  check("max_bytes", cost.bytes, limits.max_bytes);
-  check("max_rounds", cost.rounds, limits.max_rounds);
+void CheckAnswerSize(const LoweredQuery& query) {
+  const std::vector<FeedbackPart>& parts = query.output.parts;
+  const uint64_t row_count = parts.empty() ? query.operators.front().row_count
+                                           : std::ranges::max(parts, {}, &FeedbackPart::row_count).row_count;
+  const uint64_t row_bytes = GetMaxRowBytes(query.output.columns);
+  if (MultiplyBounds(row_count, row_bytes) <= kMaxAnswerBytes) return;
+  throw UserError(fmt::format(
+      "the padded {} has {} rows of up to {} bytes, but at most {} MiB can be released; {}select fewer "
+      "columns, or shorten strings with left()",
+      parts.empty() ? "answer" : "partition of a feedback part", row_count, row_bytes, kMaxAnswerBytes >> 20,
+      parts.empty() ? "add a LIMIT, " : ""));
 }
 
 std::string DescribeInternalError(const std::exception& error) {
@@ -79,18 +81,36 @@ Trial RunTrial(PlanAnalyzer& analyzer, const Query& imported, const ScannedColum
     trial.query.read_columns = read_columns;
     trial.query.feedback = AnalyzeFeedback(analyzer, imported, /*checks_totals=*/false);
     trial.lowered = trial.lowering->LowerQuery(analyzer, trial.query, trial.decisions);
+    CheckAnswerSize(trial.lowered);
     trial.program = trial.lowering->FinishProgram({trial.lowered.output});
-    trial.cost = trial.lowering->ComputeCost(trial.program, trial.lowered.layouts);
     std::vector<PhysicalOperator>& operators = trial.lowered.operators;
     const std::vector<uint64_t> bytes = ComputeLabelBytes(trial.program, operators.size() + 1);
     for (size_t label = 0; label < bytes.size(); ++label)
       operators[std::max<size_t>(label, 1) - 1].bytes += bytes[label];
-    CheckLimits(analyzer.GetCatalog().federation.limits, *trial.cost, trial.lowered.steps);
+    trial.cost = trial.lowering->ComputeCost(trial.program, trial.lowered.layouts);
   });
+  if (trial.cost)
+    trial.refusal =
+        FindExceededLimit(analyzer.GetCatalog().federation.limits, *trial.cost, trial.lowered.steps);
   trial.work = kWorkPerPlanNode * ListNodes(imported.root).size() +
                kWorkPerAddedOperation * builder.CountAddedOperations() +
                kWorkPerProgramOperation * trial.program.operations.size();
   return trial;
+}
+
+std::optional<std::string> FindExceededLimit(const Limits& limits, const QueryCost& cost,
+                                             const std::vector<std::string>& steps) {
+  for (const auto& [name, value, limit] :
+       {std::tuple("max_shared_rows", cost.shared_rows, limits.max_shared_rows),
+        std::tuple("max_bytes", cost.bytes, limits.max_bytes),
+        std::tuple("max_rounds", cost.rounds, limits.max_rounds)}) {
+    if (value <= limit) continue;
+    return fmt::format(
+        "the plan needs {}, more than limits.{} = {}; aggregate before joining, declare `keys`, "
+        "`domains`, `ranges` or `unique` for its columns, or raise the limit. Its operators are:\n{}",
+        value, name, limit, fmt::join(steps, "\n"));
+  }
+  return std::nullopt;
 }
 
 std::optional<std::string> CatchRefusal(const std::function<void()>& step) {

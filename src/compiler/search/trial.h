@@ -29,6 +29,11 @@ Trial RunTrial(PlanAnalyzer& analyzer, const Query& imported, const ScannedColum
                const CompileOptions& options, Alternatives alternatives, const Trial* earlier,
                PassCache& pass_cache);
 
+// The refusal of a plan with `cost` and `steps`, if any. While a party is replaced, CompileBatch leaves this
+// check to the admission of new queries, so that an accepted query survives its costlier second plan.
+std::optional<std::string> FindExceededLimit(const Limits& limits, const QueryCost& cost,
+                                             const std::vector<std::string>& steps);
+
 // Runs `step`, and returns the message of its user error or broken invariant. Compilation reads public
 // metadata only, so the message may be shown to anyone.
 std::optional<std::string> CatchRefusal(const std::function<void()>& step);

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "common/crypto.h"
+#include "plan/constant_bytes.h"
 #include "server/api/method.h"
 #include "server/plans/search_result_store.h"
 
@@ -17,6 +18,7 @@ namespace {
 constexpr size_t kMaxEntryCount = 128;
 constexpr size_t kMaxLargeEntryCount = 8;
 constexpr size_t kMaxSmallOperationCount = 5000;
+constexpr uint64_t kMaxCachedConstantBytes = uint64_t{128} << 20;
 constexpr int kLargeCompilationNiceness = 10;
 
 }  // namespace
@@ -36,7 +38,7 @@ std::shared_ptr<const BatchPlan> PlanCache::CompilePlan(const CompileInput& inpu
   lock.unlock();
   try {
     auto plan = std::make_shared<const BatchPlan>(RunCompiler(input, input_hash));
-    if (plan->program.operations.size() > kMaxSmallOperationCount) MarkLargePlan(input_hash);
+    RecordPlanSize(input_hash, *plan);
     promise.set_value(plan);
     return plan;
   } catch (...) {
@@ -73,9 +75,22 @@ BatchPlan PlanCache::RunCompiler(const CompileInput& input, const std::string& i
   return std::async(std::launch::async, compile_in_background).get();
 }
 
-void PlanCache::MarkLargePlan(const std::string& input_hash) {
+void PlanCache::RecordPlanSize(const std::string& input_hash, const BatchPlan& plan) {
+  const uint64_t constant_bytes = CountConstantBytes(plan);
   const std::lock_guard lock(mutex_);
-  for (Entry& entry : entries_) entry.is_large |= entry.input_hash == input_hash;
+  uint64_t total_bytes = 0;
+  for (Entry& entry : entries_) {
+    if (entry.input_hash == input_hash) {
+      entry.is_large = plan.program.operations.size() > kMaxSmallOperationCount;
+      entry.constant_bytes = constant_bytes;
+    }
+    total_bytes += entry.constant_bytes;
+  }
+  for (auto entry = entries_.begin(); entry != entries_.end() && total_bytes > kMaxCachedConstantBytes;) {
+    const bool is_evicted = entry->constant_bytes > 0 && entry->input_hash != input_hash;
+    if (is_evicted) total_bytes -= entry->constant_bytes;
+    entry = is_evicted ? entries_.erase(entry) : std::next(entry);
+  }
   if (std::cmp_greater(std::ranges::count_if(entries_, &Entry::is_large), kMaxLargeEntryCount))
     entries_.erase(std::ranges::find_if(entries_, &Entry::is_large));
 }

@@ -35,10 +35,12 @@ class PlanCache {
     std::string input_hash;
     std::shared_future<std::shared_ptr<const BatchPlan>> plan;
     bool is_large = false;
+    uint64_t constant_bytes = 0;
   };
 
   BatchPlan RunCompiler(const CompileInput& input, const std::string& input_hash);
-  void MarkLargePlan(const std::string& input_hash);
+  // Evicts older entries if too many are large, or if their constants take too much memory.
+  void RecordPlanSize(const std::string& input_hash, const BatchPlan& plan);
 
   const Federation& federation_;
   const std::filesystem::path state_directory_;

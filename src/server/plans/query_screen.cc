@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "common/threads.h"
+#include "compiler/search/trial.h"
 #include "server/isolation/catalog_json.h"
 
 namespace tercet {
@@ -13,16 +14,20 @@ using nlohmann::json;
 json CompileAlone(const json& request) {
   auto options = request.at("options").get<CompileOptions>();
   options.defers_plan_refusals = request.at("defers_plan_refusals");
-  const QueryPlan query =
-      CompileBatch(DecodeCatalog(request.at("catalog")), {request.at("query").get<QueryText>()}, options)
-          .queries.at(0);
+  CompilationSize size;
+  const Catalog catalog = DecodeCatalog(request.at("catalog"));
+  QueryPlan query = CompileAndMeasureQuery(catalog, request.at("query").get<QueryText>(), options, size);
+  if (!query.refusal && !options.defers_plan_refusals)
+    query.refusal = FindExceededLimit(catalog.federation.limits, query.cost, query.steps);
   const FeedbackPlan feedback = query.feedback.value_or(FeedbackPlan());
   return {{"refusal", query.refusal},
           {"tables", query.tables},
           {"disclosures", query.disclosures},
           {"is_detail", !query.detail.empty()},
           {"feedback_recipients", feedback.recipients},
-          {"has_few_owners", feedback.few_owners_cause.has_value()}};
+          {"has_few_owners", feedback.few_owners_cause.has_value()},
+          {"constant_bytes", size.constant_bytes},
+          {"operation_count", size.operation_count}};
 }
 
 ScreenedQuery ScreenQuery(const json& request, const std::stop_token& stop_token) {
@@ -33,7 +38,8 @@ ScreenedQuery ScreenQuery(const json& request, const std::stop_token& stop_token
             .disclosures = response.at("disclosures").get<std::vector<std::string>>(),
             .is_detail = response.at("is_detail"),
             .feedback_recipients = response.at("feedback_recipients").get<std::set<std::string>>(),
-            .has_few_owners = response.at("has_few_owners")};
+            .has_few_owners = response.at("has_few_owners"),
+            .size = {response.at("constant_bytes"), response.at("operation_count")}};
   } catch (const IsolatedCallError& error) {
     return {.refusal = DescribeFatalQuery(error), .is_fatal = true};
   }
@@ -47,6 +53,28 @@ std::string DescribeFatalQuery(const IsolatedCallError& error) {
   return fmt::format(
       "compiling the query {}; simplify its patterns, constants and repeated expressions, or split it",
       error.what());
+}
+
+std::optional<std::string> BatchSizeLimit::AddQuery(const CompilationSize& size) {
+  if (size.constant_bytes > kMaxSize.constant_bytes) {
+    return fmt::format(
+        "the query's constants and public rows need {} MiB at every node, but the limit is {} MiB; filter or "
+        "aggregate the parts that read no private table, or shorten their strings",
+        size.constant_bytes >> 20, kMaxSize.constant_bytes >> 20);
+  }
+  const CompilationSize total{total_.constant_bytes + size.constant_bytes,
+                              total_.operation_count + size.operation_count};
+  if (total.constant_bytes <= kMaxSize.constant_bytes &&
+      (total_.operation_count == 0 || total.operation_count <= kMaxSize.operation_count)) {
+    total_ = total;
+    return std::nullopt;
+  }
+  return fmt::format(
+      "with this query, the batch has {} MiB of constants and public rows and {} operations on shares, but "
+      "the "
+      "limits are {} MiB and {} operations; put the query into another batch",
+      total.constant_bytes >> 20, total.operation_count, kMaxSize.constant_bytes >> 20,
+      kMaxSize.operation_count);
 }
 
 std::vector<ScreenedQuery> ScreenQueries(const Catalog& catalog, const std::vector<QueryText>& queries,
@@ -67,12 +95,18 @@ std::vector<ScreenedQuery> ScreenQueries(const Catalog& catalog, const std::vect
 BatchPlan CompileScreenedBatch(const Catalog& catalog, std::vector<QueryText>& queries,
                                const CompileOptions& options, const std::stop_token& stop_token) {
   const std::vector<ScreenedQuery> screened = ScreenQueries(catalog, queries, options, stop_token);
+  std::vector<std::optional<std::string>> refusals;
+  BatchSizeLimit limit;
   for (size_t index = 0; index < queries.size(); ++index) {
-    if (screened[index].is_fatal) queries[index].sql.clear();  // keeps its index, and is refused at once
+    const ScreenedQuery& query = screened[index];
+    // A text that is merely refused is compiled again, since advice needs it.
+    if (refusals.emplace_back(query.is_fatal ? query.refusal : limit.AddQuery(query.size)))
+      queries[index].sql.clear();  // keeps its index, and is refused at once
   }
   BatchPlan plan = CompileBatch(catalog, queries, options);
   for (size_t index = 0; index < queries.size(); ++index) {
-    if (screened[index].is_fatal) plan.queries.at(index).refusal = screened[index].refusal;
+    std::optional<std::string>& refusal = plan.queries.at(index).refusal;
+    if (refusals[index] || !refusal) refusal = refusals[index] ? refusals[index] : screened[index].refusal;
   }
   return plan;
 }

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "compiler/compilation_size.h"
 #include "server/api/compile_input.h"
 #include "server/isolation/isolated_call.h"
 
@@ -22,6 +23,20 @@ struct ScreenedQuery {
   bool is_detail = false;
   std::set<std::string> feedback_recipients;  // as in BatchQuery
   bool has_few_owners = false;
+  CompilationSize size;
+};
+
+// Every node compiles all queries of a batch in its own process, so their sizes have a common limit.
+class BatchSizeLimit {
+ public:
+  static constexpr CompilationSize kMaxSize{.constant_bytes = uint64_t{256} << 20,
+                                            .operation_count = 4'000'000};
+
+  // Counts a query of `size`, or returns its refusal if it does not fit beside the counted ones.
+  std::optional<std::string> AddQuery(const CompilationSize& size);
+
+ private:
+  CompilationSize total_;
 };
 
 extern const IsolatedFunction kScreenQuery;
@@ -33,7 +48,8 @@ std::vector<ScreenedQuery> ScreenQueries(const Catalog& catalog, const std::vect
                                          const CompileOptions& options,
                                          const std::stop_token& stop_token = {});
 
-// CompileBatch, which also refuses the queries that ScreenQueries finds fatal, and clears their texts.
+// CompileBatch, which also refuses the queries that ScreenQueries finds fatal or that exceed the
+// BatchSizeLimit, and clears their texts.
 BatchPlan CompileScreenedBatch(const Catalog& catalog, std::vector<QueryText>& queries,
                                const CompileOptions& options, const std::stop_token& stop_token = {});
 

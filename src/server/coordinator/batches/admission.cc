@@ -81,6 +81,7 @@ void ScreenBatch(const CoordinatorContext& context, BatchRecord& batch) {
   input.options.guarded_queries.clear();  // they follow from the approvals of the tables' owners
   const std::vector<ScreenedQuery> results = ScreenQueries(MakeCatalog(context.federation, input.catalog),
                                                            input.queries, input.options, context.stop_token);
+  BatchSizeLimit size_limit;
   for (size_t index = 0; index < results.size(); ++index) {
     BatchQuery& query = batch.queries[planned_queries[index]];
     query.tables = results[index].tables;
@@ -92,6 +93,7 @@ void ScreenBatch(const CoordinatorContext& context, BatchRecord& batch) {
                             return AllOwnersAllowDetail(state, batch, query);
                           }));
     RecordCompilation(context, batch, query, results[index].tables, results[index].refusal);
+    if (!query.refusal) query.refusal = size_limit.AddQuery(results[index].size);
   }
 }
 
@@ -118,6 +120,8 @@ bool PlanQueries(const CoordinatorContext& context, BatchRecord& batch) {
     const QueryPlan& query_plan = plan->queries.at(index);
     BatchQuery& query = batch.queries[planned_queries[index]];
     RecordCompilation(context, batch, query, query_plan.tables, query_plan.refusal);
+    if (!query.refusal && batch.rerun_of.empty())
+      query.refusal = FindExceededLimit(context.federation.limits, query_plan.cost, query_plan.steps);
     query.shared_rows = query.refusal ? 0 : query_plan.cost.shared_rows;
   }
   if (ListPlannedQueries(batch) == planned_queries && FitBatchToParties(context, plan, batch)) return true;

@@ -3,19 +3,21 @@
 import re
 
 from operations import accept_policy
-from support import Federation, check_condition, check_rows, check_success
+from support import Federation, check_condition, check_rows, check_success, is_refusal
 
 SCHEMA = "CREATE TABLE t (k INTEGER, amount INTEGER);"
 TABLES = '[tables.t]\nowners = ["b", "c"]\nkeys = [["k"]]\n'
 STANDBY_KEYS = 'standby_party = "d"\nreplacement_timeout_seconds = 10\n'
 
 
-def case_refused_query_fails_alone(federation: Federation) -> None:
-    """An owner that is no party sends more bytes. A query that stays within max_bytes still has an answer."""
+def case_costlier_plan_keeps_its_answer(federation: Federation) -> None:
+    """An owner that is no party sends more bytes. max_bytes then refuses only new queries."""
     federation.start_nodes(SCHEMA, TABLES + "[limits]\nmax_bytes = 1\n", "abcd")
     for owner in "bc":
         federation.load_table(owner, "t", "SELECT (range % 10)::INTEGER AS k, 1 AS amount FROM range(100)")
-    large = federation.write_file("large.sql", "SELECT k, sum(amount) FROM t GROUP BY k ORDER BY 2 LIMIT 2")
+    large = federation.write_file(
+        "large.sql", "SELECT k, sum(amount) FROM t GROUP BY k ORDER BY 2, 1 LIMIT 2"
+    )
     small = federation.write_file("small.sql", "SELECT sum(amount) FROM t")
     refusal = federation.run_command("approve", large, organization="b")
     byte_counts = re.findall(r"the plan needs (\d+)", refusal.output)
@@ -32,3 +34,7 @@ def case_refused_query_fails_alone(federation: Federation) -> None:
     check_success(result, "`approve` after the replacement")
     federation.control_nodes("restart", "c")
     check_rows(federation.run_command("fetch", "night", "small", "--wait", "--format=csv"), [["200"]])
+    result = federation.run_command("fetch", "night", "large", "--wait", "--format=csv")
+    check_rows(result, [["0", "20"], ["1", "20"]])
+    result = federation.run_command("submit", "--batch-id=later", large)
+    check_condition(is_refusal(result, "max_bytes"), "the refusal of a new query", result)
