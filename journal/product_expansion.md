@@ -29,7 +29,7 @@ A product needs a copy of the build blocks per class of probe blocks. Where thos
 The ungrouped rows have other statistics. Counted on the generator's full-size query with seed 1, all 24 lie within the earlier bounds, so `manifests.json` has those under the new names.
 That rows rarely agree on a wide DECIMAL is a heuristic: many equal amounts per key now cost pairs that the grouping saved.
 
-Only `snapshot add` checks a large domain. Its size is therefore no property of the plan, from which ring widths would follow. Only the compaction uses it, and checks it: if the table has shrunk
+Only `snapshot add` checks a large domain. Its size is therefore no property of the plan, from which ring widths would follow. Only the compaction uses it, and checks it: if the table has shrunk [Bug 738](bugs/bug_738_shrunk_public_domain.md) removed that use.
 below the keys that the owners hold, the query fails, as it does for a small domain.
 
 ## Estimated, not built

@@ -87,14 +87,24 @@ std::string PrintUtf8Check(const std::string& value, const SqlType& type) {
                               : fmt::format("list_transform({}, lambda part: decode(encode(part)))", value);
 }
 
+// DuckDB refuses TRY around error(), so a cast fails in its place. No TRY may hide an exceeded bound.
+ExpressionPtr ReplaceErrorsByCasts(const ExpressionPtr& expression) {
+  if (!IsCallOf(expression, {Function::kError}) ||
+      expression->arguments.front()->value == SqlValue(std::string(kBoundExceededMessage)))
+    return MapArguments(expression, ReplaceErrorsByCasts);
+  const ExpressionPtr null = MakeConstant({}, expression->type);
+  return MakeCase({MakeCast(MakeConstant(std::string("error"), kVarcharType), kBooleanType), null, null});
+}
+
 std::string PrintFunction(const Expression& call, const std::vector<std::string>& arguments) {
   // The lambda hides the argument from DuckDB's common subexpression elimination, which would move it out of
   // TRY. It also copies the selected rows: inside a CASE branch, the TRY of DuckDB 1.5.1 returns values of
   // other rows.
   if (call.function == Function::kTry)
     return fmt::format("list_transform([0], lambda unused: TRY({}))[1]",
-                       ContainsCallOf(call.arguments.at(0), Function::kCoalesce)
-                           ? PrintExpression(ExpandCoalesce(call.arguments[0]))
+                       ContainsCallOf(call.arguments.at(0), Function::kCoalesce) ||
+                               ContainsCallOf(call.arguments[0], Function::kError)
+                           ? PrintExpression(ExpandCoalesce(ReplaceErrorsByCasts(call.arguments[0])))
                            : arguments.at(0));
   if (std::optional<std::string> predicate = PrintPredicate(call.function, arguments)) return *predicate;
   if (std::optional<std::string> match = PrintPatternMatch(call, arguments)) return *match;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "plan/expression_traits.h"
+#include "plan/signed_zero.h"
 
 namespace tercet {
 
@@ -10,7 +11,7 @@ std::optional<std::array<ColumnId, 2>> FindCoalescedKey(const PlanPtr& plan,
                                                         const ExpressionPtr& expression) {
   const auto* join = plan->GetIf<Join>();
   if (join == nullptr || join->type != JoinType::kFull || !IsCallOf(expression, {Function::kCoalesce}) ||
-      expression->type == kDoubleType || !std::ranges::all_of(expression->arguments, IsColumn))
+      !AreEqualValuesIdentical(expression->type) || !std::ranges::all_of(expression->arguments, IsColumn))
     return std::nullopt;
   const EquiJoinKeys keys = GetEquiJoinKeys(join->condition, plan->inputs[0], plan->inputs[1]);
   for (size_t index = 0; index < keys.left.size(); ++index) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "plan/expression_traits.h"
 #include "plan/monotone_chain.h"
@@ -15,7 +16,23 @@ bool InheritsSignOfZero(const ExpressionPtr& expression) {
          (IsColumn(expression) || std::ranges::any_of(expression->arguments, InheritsSignOfZero));
 }
 
+// True if `argument` is a column such as an INTERVAL or a FLOAT, and `parent` does more than compare it.
+bool ObservesRepresentation(const ExpressionPtr& parent, const ExpressionPtr& argument) {
+  return IsColumn(argument) && argument->type != kDoubleType && !AreEqualValuesIdentical(argument->type) &&
+         !IsComparison(parent) &&
+         !IsCallOf(parent, {Function::kIsNull, Function::kIsNotNull, Function::kIn, Function::kIsDistinctFrom,
+                            Function::kIsNotDistinctFrom});
+}
+
 }  // namespace
+
+bool AreEqualValuesIdentical(const SqlType& type) {
+  static const std::set<std::string> kOtherTypes = {"UUID",        "BLOB",         "TIME",
+                                                    "TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP_NS"};
+  if (type.name.ends_with("[]"))
+    return AreEqualValuesIdentical(ParseType(type.name.substr(0, type.name.size() - 2)));
+  return IsExactType(type) || type.kind == TypeKind::kVarchar || kOtherTypes.contains(type.name);
+}
 
 bool CanBeNegativeZero(const ExpressionPtr& expression) {
   if (expression->type != kDoubleType || FindCastOperand(expression) ||
@@ -43,7 +60,7 @@ bool ObservesSignOfZero(const ExpressionPtr& parent, size_t index) {
 bool ObservesSignOfZero(const ExpressionPtr& expression) {
   for (size_t index = 0; index < expression->arguments.size(); ++index) {
     const ExpressionPtr& argument = expression->arguments[index];
-    if (ObservesSignOfZero(argument) ||
+    if (ObservesSignOfZero(argument) || ObservesRepresentation(expression, argument) ||
         (InheritsSignOfZero(argument) && ObservesSignOfZero(expression, index)))
       return true;
   }

@@ -1,9 +1,13 @@
-// 0.0 and -0.0 are equal in SQL, so a grouping merges them, but 1 / x tells them apart.
+// 0.0 and -0.0 are equal in SQL, so a grouping merges them, but 1 / x tells them apart. The INTERVALs of
+// 1 month and 30 days are equal too, but add differently.
 #pragma once
 
 #include "plan/expression.h"
 
 namespace tercet {
+
+// False if two values of `type` can be equal and yet differ, so that neither may replace the other.
+bool AreEqualValuesIdentical(const SqlType& type);
 
 // False if the form of `expression` shows that it is never -0.0.
 bool CanBeNegativeZero(const ExpressionPtr& expression);

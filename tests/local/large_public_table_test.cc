@@ -92,27 +92,26 @@ TEST_F(LargePublicTableTest, AnswersEqualDuckDb) {
   }
 }
 
-// Two aligned blocks, whose 10,000 listed keys have at most 6,000 values.
+// Two aligned blocks, whose keys have a large public domain.
 const std::string kSectorChanges = R"(
     SELECT sector, count(*), sum(total * previous) FROM (
       SELECT sector, sum(quantity) AS total, lag(total) OVER (PARTITION BY isin ORDER BY sector) AS previous
       FROM positions WHERE sector IN ('S1', 'S2') GROUP BY isin, sector) GROUP BY 1 ORDER BY 1)";
 
-TEST_F(LargePublicTableTest, DomainBoundsTheKeysOfACompaction) {
+TEST_F(LargePublicTableTest, ShrunkDomainBoundsNoCompaction) {
   AddRows("positions", "a", "SELECT 'X' || range % 5001, 'S' || range % 2 + 1, range FROM range(8000)");
   AddRows("positions", "b", "SELECT 'X' || nullif(range, 2000), 'S2', 3 FROM range(1000, 6000)");
   const CompileOptions options{.recipient = "a", .partition_rows = 4096, .forces_compaction = true};
   const auto run_query = [&] {
     return RunSqlBatch(federation_, federation_.GetCatalog(), {kSectorChanges}, options).front().answer;
   };
-  EXPECT_THAT(
-      CompileBatch(federation_.GetCatalog(), {{"query", kSectorChanges}}, options).queries.front().steps,
-      testing::IsSupersetOf({HasSubstr(" keys to "), HasSubstr("window on the oblivious key index")}));
   EXPECT_EQ(run_query().rows.rows, connection_.QueryRows(kSectorChanges).rows);
 
   federation_.AddQuery("securities", "c",
                        "SELECT 'X' || range, NULL, 'S' || range % 4 + 1, 1, 1 FROM range(4100)");
-  EXPECT_THAT(run_query().error, testing::Optional(HasSubstr("no longer lists a value of a domain")));
+  const Answer answer = run_query();
+  EXPECT_EQ(answer.error, std::nullopt);
+  EXPECT_EQ(answer.rows.rows, connection_.QueryRows(kSectorChanges).rows);
 }
 
 }  // namespace

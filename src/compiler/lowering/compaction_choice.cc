@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "plan/analysis/dependency_graph.h"
-#include "plan/analysis/lineage.h"
 #include "secure/operators/compaction.h"
 
 namespace tercet {
@@ -38,27 +37,6 @@ uint64_t BoundValidRows(PlanAnalyzer& analyzer, const PlanPtr& plan, const std::
   return std::min(row_bound, analyzer.GetRowBound(plan));
 }
 
-// The values that the key of `table` can have, if its domains are large public tables. Only `snapshot add`
-// checks those domains, and a table may have shrunk since, so this is no property of the plan.
-uint64_t CountDomainKeys(const Catalog& catalog, const PlanPtr& plan, const SecretTable& table) {
-  if (table.key_columns.size() != 1) return kUnbounded;
-  uint64_t key_bound = kUnbounded;
-  for (const PlanColumn& column : plan->columns) {
-    if (!table.key_columns.front().contains(column.id)) continue;
-    std::set<std::optional<ColumnReference>> sources;
-    for (const KeyOrigin& origin : TraceColumnOrigins(plan, {column.id}, catalog))
-      sources.insert(
-          catalog.federation.tables.at(origin.table).columns.at(origin.column_indexes.front()).domain_source);
-    uint64_t value_count = sources.empty() ? kUnbounded : 1;  // NULL
-    for (const std::optional<ColumnReference>& source : sources) {
-      const bool is_large = source && catalog.public_statistics.contains(source->table);
-      value_count = AddBounds(value_count, is_large ? catalog.CountPublicRows(source->table) : kUnbounded);
-    }
-    key_bound = std::min(key_bound, value_count);
-  }
-  return key_bound;
-}
-
 uint64_t BoundKeys(PlanAnalyzer& analyzer, const PlanPtr& plan, const SecretTable& table) {
   ColumnSet key;
   for (const ColumnSet& aliases : table.key_columns)
@@ -73,14 +51,9 @@ SecretTable ApplyCompaction(SecureContext& context, const PlanPtr& plan, SecretT
   const uint64_t row_count = CountRows(table.blocks);
   const uint64_t row_bound = BoundValidRows(analyzer, plan, table.blocks);
   uint64_t kept_count = row_bound < row_count ? CountCompactedRows(table, row_bound) : row_count;
-  uint64_t key_bound = kUnbounded;
-  uint64_t domain_bound = kUnbounded;
-  if (CountCompactedKeyRows(table, kUnbounded)) {
-    key_bound = BoundKeys(analyzer, plan, table);
-    domain_bound = CountDomainKeys(analyzer.GetCatalog(), plan, table);
-  }
-  const uint64_t aligned_count =
-      CountCompactedKeyRows(table, std::min(key_bound, domain_bound)).value_or(row_count);
+  const uint64_t key_bound =
+      CountCompactedKeyRows(table, kUnbounded) ? BoundKeys(analyzer, plan, table) : kUnbounded;
+  const uint64_t aligned_count = CountCompactedKeyRows(table, key_bound).value_or(row_count);
   const bool keeps_blocks = aligned_count < row_count && aligned_count <= kept_count + kept_count / 4;
   if (keeps_blocks) kept_count = aligned_count;
   if (!keeps_blocks && row_bound >= row_count) return table;
@@ -96,8 +69,7 @@ SecretTable ApplyCompaction(SecureContext& context, const PlanPtr& plan, SecretT
   };
   if (!is_forced && !context.ChooseCompaction(is_selected)) return table;
   if (!keeps_blocks) return {.blocks = {CompactTable(context, table, row_bound)}};
-  return CompactKeys(context, table, std::min(key_bound, domain_bound),
-                     domain_bound < key_bound ? ErrorClass::kBoundExceeded : ErrorClass::kPartitionOverflow);
+  return CompactKeys(context, table, key_bound);
 }
 
 }  // namespace tercet

@@ -7,6 +7,7 @@
 #include "plan/analysis/dependency_graph.h"
 #include "plan/band_condition.h"
 #include "plan/plan_rewriting.h"
+#include "plan/signed_zero.h"
 #include "secure/partition_capacity.h"
 
 namespace tercet {
@@ -32,7 +33,8 @@ std::array<std::vector<ColumnId>, 2> ListJoinKeys(const PlanPtr& node) {
   for (size_t index = 0; index < equal.left.size(); ++index) {
     const ExpressionPtr& left = equal.left[index];
     const ExpressionPtr& right = equal.right[index];
-    if (!IsColumn(left) || !IsColumn(right) || left->type != right->type || left->type == kDoubleType ||
+    if (!IsColumn(left) || !IsColumn(right) || left->type != right->type ||
+        !AreEqualValuesIdentical(left->type) ||
         std::ranges::count(keys[0], left->column) + std::ranges::count(keys[1], right->column) > 0)
       continue;
     keys[0].push_back(left->column);

@@ -175,6 +175,16 @@ SecretTable QueryLowering::LowerJoin(const PlanPtr& plan) {
   const std::array<SecretTable, 2> inputs = {Lower(plan->inputs.front()), Lower(plan->inputs.back())};
   JoinOptions options{.secondary_key = LowerSecondaryKey(plan), .uses = row_uses_.at(plan)};
   options.preferred_probe_side = FindNeededInput(local_tables_.GetPlannedIndexes(), plan);
+  const auto is_in_owner_layouts = [&](const SecretTable& table) {
+    return std::ranges::all_of(table.blocks, [&](const Block& block) {
+      return local_tables_.FindSpaceOwner(table.index.get(), block.space).has_value();
+    });
+  };
+  // The rows of a feedback report must stay there, even if the totals are wider.
+  if (is_feedback_ && is_in_owner_layouts(inputs[0]) != is_in_owner_layouts(inputs[1])) {
+    options.preferred_probe_side = is_in_owner_layouts(inputs[0]) ? 0 : 1;
+    options.requires_probe_side = true;
+  }
   return JoinTables(context_, plan, inputs, options);
 }
 

@@ -1,7 +1,9 @@
 #include "secure/expressions/date_expansion.h"
 
 #include <algorithm>
+#include <regex>
 
+#include "common/error.h"
 #include "plan/expression_traits.h"
 #include "secure/expressions/date_parts.h"
 #include "secure/expressions/integer_formula.h"
@@ -130,10 +132,23 @@ bool IsTimestampDifference(const ExpressionPtr& interval) {
          interval->type.name == "INTERVAL";
 }
 
-// The length of `interval` in microseconds, with 30 days per month, by which DuckDB compares intervals.
+// `text` is as for ParseInterval.
+bool HasPartsOfBothSigns(const std::string& text) {
+  static const std::regex kPositivePart("(^| )[0-9]");
+  return text.find('-') != std::string::npos && std::regex_search(text, kPositivePart);
+}
+
+// The length of `interval` in microseconds, with 30 days per month. DuckDB compares the normalized months,
+// days and microseconds in turn, which gives the order of the lengths only if an interval's parts have one
+// sign.
 std::optional<Formula> FindLength(const ExpressionPtr& interval) {
   if (IsCallOf(interval, {Function::kNormalizedInterval})) return FindLength(interval->arguments.front());
   if (const auto* text = std::get_if<std::string>(&interval->value)) {
+    if (HasPartsOfBothSigns(*text)) {
+      throw UserError("the INTERVAL '" + *text +
+                      "' has parts of both signs, so it cannot be compared on secret shares; write it in one "
+                      "unit, such as INTERVAL 20 HOUR");
+    }
     const Interval parsed = ParseInterval(*text);
     const BigInt length = parsed.months * 30 * kMicrosecondsPerDay + parsed.microseconds;
     return length.fits_slong_p() ? std::optional<Formula>(length.get_si()) : std::nullopt;

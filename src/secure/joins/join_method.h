@@ -80,7 +80,8 @@ struct JoinOptions {
   std::optional<SecondaryKey> secondary_key;
   // The input of an inner join whose rows a later operator needs where they are.
   std::optional<size_t> preferred_probe_side;
-  RowUses uses;  // of the output
+  bool requires_probe_side = false;  // no cost outweighs that preference
+  RowUses uses;                      // of the output
 };
 
 // The Join `node` with input `probe_side` as its probe side. The constructor's arguments must outlive it.

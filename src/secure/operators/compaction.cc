@@ -54,14 +54,14 @@ std::optional<uint64_t> CountCompactedKeyRows(const SecretTable& table, uint64_t
   return table.blocks.size() * table.blocks.front().shape.partition_count * GetKeyCapacity(table, key_bound);
 }
 
-SecretTable CompactKeys(SecureContext& context, const SecretTable& table, uint64_t key_bound,
-                        ErrorClass overflow_error) {
+SecretTable CompactKeys(SecureContext& context, const SecretTable& table, uint64_t key_bound) {
   const Block& keys = table.index->GetKeys(table.blocks.front().space);
   const Shape shape{keys.shape.partition_count, GetKeyCapacity(table, key_bound)};
   std::vector<Condition> validities;
   std::ranges::transform(table.blocks, std::back_inserter(validities), &Block::is_valid);
-  const RowCompaction compaction(context, keys.shape, context.GetRows(keys.shape).Disjoin(validities),
-                                 {.capacity = shape.row_count, .overflow_error = overflow_error});
+  const RowCompaction compaction(
+      context, keys.shape, context.GetRows(keys.shape).Disjoin(validities),
+      {.capacity = shape.row_count, .overflow_error = ErrorClass::kPartitionOverflow});
   const auto compact = [&](const Block& block) {
     return MapRows(context.GetBuilder(), {block}, shape,
                    [&](const std::vector<ValueId>& values) { return compaction.Compact(values.front()); });

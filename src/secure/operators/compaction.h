@@ -19,8 +19,7 @@ Block CompactTable(SecureContext& context, const SecretTable& table, uint64_t ro
 std::optional<uint64_t> CountCompactedKeyRows(const SecretTable& table, uint64_t key_bound);
 
 // Compacts several blocks in one space of an index alike, so that they stay aligned and keep their constant
-// columns. If more than `key_bound` keys have a valid row, it may record a secret `overflow_error`.
-SecretTable CompactKeys(SecureContext& context, const SecretTable& table, uint64_t key_bound,
-                        ErrorClass overflow_error);
+// columns. If more than `key_bound` keys have a valid row, it may record a partition overflow.
+SecretTable CompactKeys(SecureContext& context, const SecretTable& table, uint64_t key_bound);
 
 }  // namespace tercet

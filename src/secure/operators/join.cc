@@ -232,7 +232,11 @@ SecretTable JoinTables(SecureContext& context, const PlanPtr& node, std::array<S
                         JoinByCheapestMethod(context, JoinType::kFull, node, inputs, {}, {1})});
   }
   if (type != JoinType::kInner) return JoinByCheapestMethod(context, type, node, inputs, options, {0});
-  return MergeKnownCases(context, node, JoinByCheapestMethod(context, type, node, inputs, options, {0, 1}));
+  const std::vector<size_t> probe_sides = options.requires_probe_side
+                                              ? std::vector{options.preferred_probe_side.value()}
+                                              : std::vector<size_t>{0, 1};
+  return MergeKnownCases(context, node,
+                         JoinByCheapestMethod(context, type, node, inputs, options, probe_sides));
 }
 
 }  // namespace tercet

@@ -6,6 +6,7 @@
 #include "compiler/passes/placement/owner_column.h"
 #include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
+#include "plan/signed_zero.h"
 #include "plan/substitution_size.h"
 
 namespace tercet {
@@ -39,6 +40,9 @@ PartialAggregate GroupRows(const PlanPtr& input, const AggregationRequirement& r
     const bool is_constant_per_owner =
         ReadsOnly(key, owner_column ? ColumnSet{owner_column->column} : ColumnSet{});
     result.values[item.placeholder] = is_constant_per_owner ? key : builder.AddGroup(key);
+    // Their text keeps 1 month and 30 days apart. JoinSplitter adds the sign of a DOUBLE where it matters.
+    if (!is_constant_per_owner && key->type != kDoubleType && !AreEqualValuesIdentical(key->type))
+      builder.AddGroup(MakeCast(key, kVarcharType));
     if (IsColumn(key)) group_columns.insert(key->column);
   }
   // An aggregate without groups would output a row for an empty input.

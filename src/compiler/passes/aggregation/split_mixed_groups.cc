@@ -5,6 +5,7 @@
 #include "compiler/passes/aggregation/aggregate_algebra.h"
 #include "plan/analysis/dependency_graph.h"
 #include "plan/analysis/overflow.h"
+#include "plan/signed_zero.h"
 #include "plan/sweep_condition.h"
 
 namespace tercet {
@@ -104,9 +105,10 @@ class GroupSplitter {
   // take, so it must not fail. A group of DOUBLEs would merge 0.0 with -0.0.
   ExpressionPtr ExtractOperands(const ExpressionPtr& expression) {
     if (GetColumns(expression).empty()) return expression;
-    if (IsColumn(expression) && expression->type == kDoubleType) inner_group_count_ = UINT64_MAX;
-    if (IsColumn(expression) || (expression->type != kDoubleType && ReadsOneInput(expression, input_) &&
-                                 !CanRaiseError(expression, input_, context_.analyzer)))
+    if (IsColumn(expression) && !AreEqualValuesIdentical(expression->type)) inner_group_count_ = UINT64_MAX;
+    if (IsColumn(expression) ||
+        (AreEqualValuesIdentical(expression->type) && ReadsOneInput(expression, input_) &&
+         !CanRaiseError(expression, input_, context_.analyzer)))
       return AddInnerGroup(expression);
     return MapArguments(expression, [&](const ExpressionPtr& argument) { return ExtractOperands(argument); });
   }

@@ -2,6 +2,7 @@
 
 #include "plan/analysis/overflow.h"
 #include "plan/expression_traits.h"
+#include "plan/signed_zero.h"
 #include "secure/block.h"
 
 namespace tercet {
@@ -19,7 +20,7 @@ PlanPtr EnumerateSide(const PlanPtr& plan, const Join& join, size_t side, PassCo
   const PlanColumn& column = FindColumn(list, *columns.begin());
   const ValueBounds& bounds = context.analyzer.GetColumnBounds(list).at(column.id);
   // A list of fewer rows than values, such as a maximum, costs less as it is.
-  if (!bounds.domain || column.type == kDoubleType ||
+  if (!bounds.domain || !AreEqualValuesIdentical(column.type) ||
       bounds.domain->size() > std::min(kMaxValueCount, context.analyzer.GetRowBound(list)))
     return nullptr;
   Values values;

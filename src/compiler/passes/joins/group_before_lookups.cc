@@ -7,6 +7,7 @@
 #include "compiler/passes/joins/join_keys.h"
 #include "plan/analysis/overflow.h"
 #include "plan/expression_traits.h"
+#include "plan/signed_zero.h"
 
 namespace tercet {
 namespace {
@@ -81,9 +82,11 @@ class GroupingMover {
     }
     std::erase_if(above, [&](ColumnId column) { return !columns.contains(column); });
     // The rows of one group may differ in the sign of a zero.
-    const auto is_double = [&](ColumnId column) { return FindColumn(rows, column).type == kDoubleType; };
+    const auto can_differ = [&](ColumnId column) {
+      return !AreEqualValuesIdentical(FindColumn(rows, column).type);
+    };
     if (own_keys.empty() || !context_.analyzer.IsDetermined(rows, GetPlainColumns(own_keys), above) ||
-        std::ranges::any_of(above, is_double) || CanGroupingFail(op, rows, context_.analyzer) ||
+        std::ranges::any_of(above, can_differ) || CanGroupingFail(op, rows, context_.analyzer) ||
         CanGroupingFail(Aggregate{.groups = own_keys}, rows, context_.analyzer))
       return nullptr;
     auto* window = std::get_if<Window>(&op);

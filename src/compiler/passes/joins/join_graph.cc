@@ -9,6 +9,7 @@
 #include "plan/analysis/overflow.h"
 #include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
+#include "plan/signed_zero.h"
 #include "plan/sweep_condition.h"
 
 namespace tercet {
@@ -214,7 +215,7 @@ Substitution JoinGraph::MapToEqualColumns(const ColumnSet& targets, const Column
   for (const std::vector<ExpressionPtr>& members : equal_columns_) {
     const auto target = std::ranges::find_if(
         members, [&](const ExpressionPtr& member) { return targets.contains(member->column); });
-    if (target == members.end() || (*target)->type == kDoubleType) continue;
+    if (target == members.end() || !AreEqualValuesIdentical((*target)->type)) continue;
     for (const ExpressionPtr& member : members) {
       if (!available.contains(member->column)) substitution[member->column] = *target;
     }

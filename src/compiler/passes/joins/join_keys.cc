@@ -4,6 +4,7 @@
 
 #include "compiler/passes/placement/column_path.h"
 #include "plan/expression_traits.h"
+#include "plan/signed_zero.h"
 
 namespace tercet {
 
@@ -42,7 +43,8 @@ Substitution MapToEqualValues(const PlanPtr& plan, size_t side) {
       GetEquiJoinKeys(join->condition, plan->inputs[side], plan->inputs[1 - side]);
   Substitution equal_values;
   for (size_t index = 0; index < own.size(); ++index) {
-    if (IsColumn(other[index]) && own[index]->type == other[index]->type && own[index]->type != kDoubleType)
+    if (IsColumn(other[index]) && own[index]->type == other[index]->type &&
+        AreEqualValuesIdentical(own[index]->type))
       equal_values[other[index]->column] = own[index];
   }
   return equal_values;

@@ -7,6 +7,7 @@
 #include "compiler/passes/joins/join_keys.h"
 #include "plan/analysis/overflow.h"
 #include "plan/expression_traits.h"
+#include "plan/signed_zero.h"
 
 namespace tercet {
 namespace {
@@ -80,7 +81,7 @@ PlanPtr JoinAfterAggregate(const PlanPtr& plan, const DetachedLookup& lookup, Pa
   ColumnSet joined_columns = table_columns;
   for (const ExpressionPtr& group : aggregate.groups) {
     // The rows of one group may differ in the sign of a zero.
-    if (IsColumn(group) && group->type != kDoubleType) joined_columns.insert(group->column);
+    if (IsColumn(group) && AreEqualValuesIdentical(group->type)) joined_columns.insert(group->column);
   }
   AggregateBuilder builder(context);
   Substitution outputs;

@@ -4,6 +4,7 @@
 
 #include "compiler/passes/joins/join_keys.h"
 #include "plan/analysis/overflow.h"
+#include "plan/signed_zero.h"
 
 namespace tercet {
 namespace {
@@ -29,7 +30,7 @@ PlanPtr JoinBelowWindow(const PlanPtr& join, size_t side, const PlanPtr& rows, P
     ColumnSet columns = GetColumns(join->inputs[1 - side]);
     for (const ExpressionPtr& partition : window->partitions) {
       // Equal DOUBLEs can differ: 0.0 and -0.0.
-      if (IsColumn(partition) && partition->type != kDoubleType) columns.insert(partition->column);
+      if (IsColumn(partition) && AreEqualValuesIdentical(partition->type)) columns.insert(partition->column);
     }
     if (!ReadsOnly(join->GetIf<Join>()->condition, columns) || !IsOrderedByBlocks(rows, context))
       return nullptr;

@@ -8,6 +8,7 @@
 #include "plan/analysis/overflow.h"
 #include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
+#include "plan/signed_zero.h"
 #include "plan/substitution_size.h"
 #include "secure/joins/join_method.h"
 
@@ -105,7 +106,7 @@ PlanPtr PushLookupByKeys(const PlanPtr& plan, const PlanPtr& rows, const PlanPtr
   for (size_t index = 0; index < keys.left.size(); ++index) {
     const ExpressionPtr& key = keys.right[index];
     if (keys.conjuncts[index]->function != Function::kEqual || !IsColumn(key) ||
-        key->type != keys.left[index]->type || key->type == kDoubleType)
+        key->type != keys.left[index]->type || !AreEqualValuesIdentical(key->type))
       return nullptr;
     definitions[columns.emplace_back(context.MakeFreshColumn(key->type)).id] = definitions.at(key->column);
     equalities.push_back(MakePredicate(Function::kEqual, {keys.left[index], MakeColumn(columns.back())}));

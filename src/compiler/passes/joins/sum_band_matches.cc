@@ -5,6 +5,7 @@
 #include "compiler/passes/aggregation/join_splitter.h"
 #include "plan/band_condition.h"
 #include "plan/expression_simplifier.h"
+#include "plan/signed_zero.h"
 
 namespace tercet {
 namespace {
@@ -75,7 +76,7 @@ class MatchSummer {
     const EquiJoinKeys equal =
         GetEquiJoinKeys(join_->GetIf<Join>()->condition, join_->inputs[1 - build_side_], build_);
     for (size_t index = 0; index < equal.right.size(); ++index) {
-      if (AreEqual(equal.right[index], key) && key->type != kDoubleType) return equal.left[index];
+      if (AreEqual(equal.right[index], key) && AreEqualValuesIdentical(key->type)) return equal.left[index];
     }
     ExpressionPtr column = context_.AppendColumn(build_, key);
     matches_.keys.insert(column->column);

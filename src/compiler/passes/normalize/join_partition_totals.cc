@@ -6,6 +6,7 @@
 #include "compiler/passes/aggregation/aggregate_algebra.h"
 #include "compiler/passes/normalize/barriers.h"
 #include "plan/expression_traits.h"
+#include "plan/signed_zero.h"
 #include "plan/tie_dependence.h"
 
 namespace tercet {
@@ -85,7 +86,8 @@ PlanPtr RewriteDistinct(const PlanPtr& plan, PassContext& context) {
   PlanPtr node = plan->inputs.front();
   for (; HandlesRowsIndependently(node); node = node->inputs.front()) consumers.push_back(node);
   const auto* window = node->GetIf<Window>();
-  if (window == nullptr || std::ranges::count(window->partitions, kDoubleType, &Expression::type) > 0 ||
+  if (window == nullptr ||
+      !std::ranges::all_of(window->partitions, AreEqualValuesIdentical, &Expression::type) ||
       !std::ranges::all_of(window->calls,
                            [&](const WindowCall& call) { return AggregatesPartition(call, *window); }))
     return plan;

@@ -7,6 +7,7 @@
 #include "plan/analysis/overflow.h"
 #include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
+#include "plan/signed_zero.h"
 
 namespace tercet {
 namespace {
@@ -40,8 +41,7 @@ Substitution MapEqualKeys(const Conjuncts& source_keys, const Conjuncts& target_
   Substitution substitution;
   for (size_t index = 0; index < source_keys.size(); ++index) {
     const ExpressionPtr& key = source_keys[index];
-    // Equal DOUBLEs can differ: 0.0 and -0.0.
-    if (IsColumn(key) && key->type == target_keys[index]->type && key->type != kDoubleType)
+    if (IsColumn(key) && key->type == target_keys[index]->type && AreEqualValuesIdentical(key->type))
       substitution[key->column] = target_keys[index];
   }
   return substitution;
@@ -102,7 +102,7 @@ Conjuncts WeakenDisjunctions(const Conjuncts& conjuncts, const PlanPtr& input, P
 
 // Equal DOUBLE values may differ in the sign of zero.
 bool IsEqualWithinPartitions(const ExpressionPtr& expression, const Window& window) {
-  if (expression->type != kDoubleType && ContainsEqual(window.partitions, expression)) return true;
+  if (AreEqualValuesIdentical(expression->type) && ContainsEqual(window.partitions, expression)) return true;
   return !IsColumn(expression) &&
          std::ranges::all_of(expression->arguments, [&](const ExpressionPtr& argument) {
            return IsEqualWithinPartitions(argument, window);
