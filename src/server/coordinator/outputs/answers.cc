@@ -20,6 +20,10 @@ namespace tercet {
 
 namespace {
 
+constexpr uint64_t kLargeAnswerBytes = uint64_t{8} << 20;
+// What one response can carry. Only an output that an earlier release committed can exceed kMaxAnswerBytes.
+constexpr uint64_t kMaxStoredAnswerBytes = kMaxPayloadBytes - (uint64_t{1} << 20);
+
 bool HasPartitionOverflow(const ClearColumn& output) {
   constexpr uint64_t kOverflowMask = uint64_t{1} << static_cast<int>(ErrorClass::kPartitionOverflow);
   for (size_t row = 0; row < output.row_count; ++row) {
@@ -152,13 +156,14 @@ void Answers::StoreOutcome(const LoggedBatch& batch, size_t query) {
   } catch (const std::exception& failure) {
     const std::scoped_lock lock(mutex_);
     stall_reason_ = fmt::format("the release of {} ({})", batch.record->queries[query].name, failure.what());
-    if (IsWaitingForShares(failure)) deferred_keys_.insert(MakeKey(batch, query));
+    const bool lacks_memory = dynamic_cast<const std::bad_alloc*>(&failure) != nullptr;
+    if (lacks_memory || IsWaitingForShares(failure)) deferred_keys_.insert(MakeKey(batch, query));
     if (has_disk_error && unstored_keys_.insert(MakeKey(batch, query)).second)
       spdlog::warn("event=answer_not_stored batch={} query={} cause={:?}", batch.record->batch_id, query,
                    failure.what());
-    // One file that cannot be read or written must not keep the coordinator from serving `purge` and other
-    // commands.
-    if (has_disk_error) return;
+    // One file that cannot be read or written, or one answer that does not fit into memory, must not keep the
+    // coordinator from serving `purge` and other commands.
+    if (has_disk_error || lacks_memory) return;
     throw;
   }
   const std::scoped_lock lock(mutex_);
@@ -262,9 +267,15 @@ void Answers::RerunOverflowedQueries() {
 std::optional<PackedAnswer> Answers::LoadAnswer(const LoggedBatch& batch, size_t query,
                                                 bool& has_disk_error) {
   const std::string key = MakeKey(batch, query);
-  if (auto bytes = store_.ReadRestorableValue(key, &has_disk_error))
-    return ConvertBody<PackedAnswer>(DecodeBody(Payload(std::move(*bytes))));
-  std::optional<PackedAnswer> answer = OpenOutput(batch, query);
+  std::unique_lock memory_lock(large_answer_mutex_);
+  std::optional<std::string> bytes = store_.ReadRestorableValue(key, &has_disk_error);
+  if (!bytes || bytes->size() <= kLargeAnswerBytes) memory_lock.unlock();
+  if (bytes) {
+    // A statement of its own frees the file's bytes before the rows are copied.
+    const nlohmann::json body = DecodeBody(Payload(std::move(*bytes)));
+    return ConvertBody<PackedAnswer>(body);
+  }
+  std::optional<PackedAnswer> answer = OpenOutput(batch, query, memory_lock);
   if (!answer) return std::nullopt;
   try {
     store_.WriteBatchValue(batch, key, EncodeBody(*answer).payload.GetBytes());
@@ -277,7 +288,8 @@ std::optional<PackedAnswer> Answers::LoadAnswer(const LoggedBatch& batch, size_t
   return answer;
 }
 
-std::optional<PackedAnswer> Answers::OpenOutput(const LoggedBatch& batch, size_t query) {
+std::optional<PackedAnswer> Answers::OpenOutput(const LoggedBatch& batch, size_t query,
+                                                std::unique_lock<std::mutex>& memory_lock) {
   std::array<Shares, 3> shares;
   std::vector<OutputColumn> columns;
   RunInParallel(shares.size(), [&](size_t party) {
@@ -295,8 +307,9 @@ std::optional<PackedAnswer> Answers::OpenOutput(const LoggedBatch& batch, size_t
   const ClearColumn output = OpenShares(shares);
   // Every organization sees the time of the receipt, so it precedes all work that depends on the rows.
   if (!HasPartitionOverflow(output)) LogReceipt(context_, batch, query);
-  const Answer opened = DecodeAnswer(columns, output);
-  PackedAnswer answer{opened.error, opened.rows};
+  PackedAnswer answer = PackAnswer(columns, output, kMaxStoredAnswerBytes, [&](uint64_t byte_count) {
+    if (byte_count > kLargeAnswerBytes && !memory_lock.owns_lock()) memory_lock.lock();
+  });
   if (!HasPartitionOverflow(output)) return answer;
   const bool has_left = context_.log.HasLeft();
   if (!has_left && !context_.log.ReadState([&](const LogState& state) {

@@ -10,6 +10,7 @@
 #include <string>
 
 #include "plan/answer.h"
+#include "server/answers/answer_packer.h"
 #include "server/coordinator/batches/batch_worklist.h"
 #include "server/coordinator/context.h"
 #include "server/coordinator/outputs/deferred_outputs.h"
@@ -20,11 +21,6 @@ namespace tercet {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Answer, error, rows)
 
-// An Answer, with the same serialization.
-struct PackedAnswer {
-  std::optional<std::string> error;
-  PackedRows rows;
-};
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PackedAnswer, error, rows)
 
 // Thread-safe.
@@ -77,7 +73,9 @@ class Answers {
   void RerunOverflowedQueries();
   // std::nullopt if the output reports a partition overflow, so that the answer is that of a rerun.
   std::optional<PackedAnswer> LoadAnswer(const LoggedBatch& batch, size_t query, bool& has_disk_error);
-  std::optional<PackedAnswer> OpenOutput(const LoggedBatch& batch, size_t query);
+  // Locks `memory_lock`, a lock of large_answer_mutex_, once the answer is large.
+  std::optional<PackedAnswer> OpenOutput(const LoggedBatch& batch, size_t query,
+                                         std::unique_lock<std::mutex>& memory_lock);
 
   const CoordinatorContext& context_;
   BatchWorklist unopened_batches_;    // for OpenCommittedOutputs only
@@ -86,6 +84,7 @@ class Answers {
   ChecksummedStore failures_;          // Answer::error, which a purge must not turn into a release
   PurgedOutcomes purged_outcomes_;     // for RestorePurgedFailures only
   DeferredOutputs deferred_failures_;  // likewise
+  std::mutex large_answer_mutex_;      // only one large answer is decoded or stored at a time
   mutable std::mutex mutex_;
   mutable std::condition_variable_any answer_stored_;
   // Answer::error of each opened output, by the batch's log index and the query.
@@ -94,7 +93,7 @@ class Answers {
   std::map<std::string, std::set<size_t>> overflowed_queries_;
   std::string stall_reason_;
   std::set<std::string> unstored_keys_;  // whose disk error has been logged
-  std::set<std::string> deferred_keys_;  // whose opening has failed with IsWaitingForShares
+  std::set<std::string> deferred_keys_;  // whose opening lacked memory, or has failed with IsWaitingForShares
   std::set<std::string> unpurged_keys_;  // the storage keys that LoadStoredOutcomes has confirmed
   std::set<std::string> unopened_batch_ids_;
 };
