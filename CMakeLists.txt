@@ -39,6 +39,10 @@ include(cmake/embed_files.cmake)
 add_module(common ${DUCKDB_LIBRARY} ${MPFR_LIBRARY} ${GMPXX_LIBRARY} ${GMP_LIBRARY} OpenSSL::Crypto
            nlohmann_json::nlohmann_json spdlog::spdlog Threads::Threads)
 add_build_id(tercet_common)
+# See src/common/monotonic_wait.cc. --undefined extracts that file from the archive for every executable.
+target_link_options(tercet_common INTERFACE
+                    LINKER:--wrap=pthread_cond_timedwait,--undefined=__wrap_pthread_cond_timedwait)
+target_link_libraries(tercet_common PUBLIC ${CMAKE_DL_LIBS})
 add_module(catalog tercet_common tomlplusplus::tomlplusplus ${ZSTD_LIBRARY})
 add_module(net tercet_catalog OpenSSL::SSL)
 add_module(mpc tercet_common ${XXHASH_LIBRARY})
