@@ -119,8 +119,13 @@ Organization ReadMemberFile(const std::filesystem::path& path, const std::string
 Organization ReadOrganization(const TomlEntry& entry, const std::filesystem::path& directory) {
   const std::string& name = entry.GetName();
   if (const auto cause = FindOrganizationNameError(name)) entry.Fail(*cause);
-  Organization organization =
-      MergeOrganizations(ReadOrganizationKeys(entry, directory), LoadMemberFile(directory, name));
+  const Organization member = LoadMemberFile(directory, name);
+  Organization organization = MergeOrganizations(ReadOrganizationKeys(entry, directory), member);
+  // `policy show` copies these two into the federation file, while their changes arrive as member files.
+  if (organization.coordinator_address == member.coordinator_address) {
+    if (!member.gateway_address.empty()) organization.gateway_address = member.gateway_address;
+    if (!member.standby_address.empty()) organization.standby_address = member.standby_address;
+  }
   AddFormerCertificates(organization, ReadMemberFile(GetFormerMemberFilePath(directory, name), name));
   return organization;
 }

@@ -47,6 +47,8 @@ Catalog AddPublisherCopies(Catalog catalog) {
     TableDefinition copy = catalog.federation.tables.at(name);
     copy.name = GetPublisherCopyName(name);
     copy.is_public = false;
+    const std::optional<PartyReplacement>& replacement = catalog.federation.replacement;
+    if (replacement && replacement->replaced_party == copy.publisher) copy.publisher = replacement->successor;
     copy.owners = {copy.publisher};
     copy.allow_row_level_release = true;
     for (ColumnDefinition& column : copy.columns) {

@@ -6,6 +6,7 @@
 
 #include "common/crypto.h"
 #include "common/error.h"
+#include "log/missed_replacement.h"
 
 namespace tercet {
 namespace {
@@ -137,6 +138,16 @@ ComputingParties ListRequiredSigners(const CommitCertificate& certificate, const
     }
   }
   return entry.replacement.ApplyTo(parties);
+}
+
+std::optional<PartyReplacement> FindMissedReplacement(const CommitCertificate& certificate,
+                                                      const ComputingParties& parties) {
+  if (certificate.position.index == 0) return std::nullopt;
+  const ComputingParties signers = ReadSigners(certificate);
+  const auto [signer, party] = std::ranges::mismatch(signers, parties);
+  if (signer == signers.end()) return std::nullopt;
+  const PartyReplacement replacement{*signer, *party};
+  return replacement.ApplyTo(signers) == parties ? std::optional(replacement) : std::nullopt;
 }
 
 void CheckComputingParties(const CommitCertificate& certificate, const ComputingParties& parties) {

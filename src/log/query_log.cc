@@ -8,6 +8,7 @@
 #include "common/error.h"
 #include "common/threads.h"
 #include "log/deposits.h"
+#include "log/missed_replacement.h"
 
 namespace tercet {
 
@@ -19,14 +20,24 @@ bool IsPartyOrStandby(const LogContext& context, const std::string& organization
   return std::ranges::count(context.parties, organization) > 0 || organization == context.standby_party;
 }
 
+// The replacement that the federation file reflects, if `replica` has yet to commit one.
+std::optional<PartyReplacement> FindAwaitedReplacement(const LogContext& context, const LogReplica& replica) {
+  const CommitCertificate certificate = replica.GetCertificate();
+  if (replica.GetSummary().HasCommittedReplacement()) return std::nullopt;
+  return FindMissedReplacement(certificate, context.GetFirstParties());
+}
+
 }  // namespace
 
 QueryLog::QueryLog(LogContext context, const std::filesystem::path& directory)
     : context_(std::move(context)), replica_(context_, directory), state_(context_.GetFirstParties()) {
-  if (context_.identity.GetPeer().organization == context_.parties[0]) {
+  // The log is then never ready: WatchReplacement reads the replacement, which restarts the services.
+  const std::optional<PartyReplacement> awaited = FindAwaitedReplacement(context_, replica_);
+  if (awaited) state_.SetParties(awaited->RevertIn(context_.parties));
+  if (context_.GetOrganization() == context_.parties[0] && !awaited) {
     sequencer_ = std::make_unique<Sequencer>(context_, replica_);
   }
-  if (!context_.standby_party.empty() && !context_.replacement &&
+  if (!context_.standby_party.empty() && !context_.replacement && !awaited &&
       IsPartyOrStandby(context_, context_.GetOrganization()))
     party_monitor_ = std::make_unique<PartyMonitor>(context_, replica_, stop_source_.get_token());
   ApplyCommittedEntries();
@@ -165,10 +176,14 @@ FollowResponse QueryLog::CollectEntries(
 }
 
 FollowResponse QueryLog::ReadReplacement(const std::string& sender, const FollowRequest& request) const {
-  if (!replica_.GetSummary().HasCommittedReplacement() ||
-      ReadState([&](const LogState& state) { return state.GetPolicyChanges().IsExcluded(sender); }))
-    return {};
+  // Before a replacement, `sender` may lack the vote that named the standby party.
+  if (context_.standby_party.empty() && !replica_.GetSummary().HasCommittedReplacement()) return {};
   FollowResponse response{.certificate = replica_.GetCertificate()};
+  if (ReadState([&](const LogState& state) {
+        return state.GetIndex() < response.certificate.position.index ||
+               state.GetPolicyChanges().IsExcluded(sender);
+      }))
+    return {};
   response.entries = replica_.ReadEntries(request.known.index + 1, response.certificate.position.index);
   return response;
 }
@@ -187,7 +202,8 @@ void QueryLog::WatchReplacement(const std::string& source) {
       });
       if (!response.entries.empty())
         replica_.CommitEntries(committed, response.entries, response.certificate);
-      if (replica_.GetSummary().HasCommittedReplacement()) ApplyCommittedEntries();
+      ApplyCommittedEntries();
+      changed_.notify_all();
     } catch (const std::exception& error) {
       spdlog::debug("event=replacement_not_read source={} cause={:?}", source, error.what());
     }
@@ -195,6 +211,12 @@ void QueryLog::WatchReplacement(const std::string& source) {
 }
 
 void QueryLog::FetchEntries() {
+  if (const auto awaited = IsReady() ? std::nullopt : FindAwaitedReplacement(context_, replica_)) {
+    throw EnvironmentError(
+        fmt::format("the log's entry that replaces {} with {}, as the federation file does; without such a "
+                    "replacement, computing_parties cannot change, so restore the setting",
+                    awaited->replaced_party, awaited->successor));
+  }
   const LogPosition committed = replica_.GetCertificate().position;
   const bool is_reconciled =
       std::ranges::count(context_.parties, context_.identity.GetPeer().organization) == 0 ||
@@ -310,7 +332,7 @@ void QueryLog::CallSequencer(const MessageType& type, const nlohmann::json& requ
   const auto get_remaining_time = [&] {
     return std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
   };
-  std::string cause = "the timeout expired";
+  std::optional<std::string> cause;
   do {
     try {
       const uint64_t index =
@@ -322,12 +344,14 @@ void QueryLog::CallSequencer(const MessageType& type, const nlohmann::json& requ
         return;
       }
     } catch (const EnvironmentError& error) {
-      cause = error.what();
+      // An attempt that the deadline has interrupted says less than an earlier one.
+      if (!cause || Clock::now() < deadline) cause = error.what();
     }
   } while (SleepFor(context_.timeouts.retry_interval, stop_source_.get_token()) && Clock::now() < deadline);
   const std::string stall_reason = GetStallReason();
-  throw EnvironmentError(stall_reason.empty() ? "the log is unavailable: " + cause
-                                              : "waiting for " + stall_reason);
+  throw EnvironmentError(stall_reason.empty()
+                             ? "the log is unavailable: " + cause.value_or("the timeout expired")
+                             : "waiting for " + stall_reason);
 }
 
 bool QueryLog::WaitForState(const std::function<bool(const LogState&)>& condition,

@@ -7,6 +7,7 @@
 
 #include "common/crypto.h"
 #include "log/deposits.h"
+#include "log/missed_replacement.h"
 #include "log/records.h"
 
 namespace tercet {
@@ -32,6 +33,36 @@ void AddVotedAuthorities(const Statement& statement, std::vector<TrustStore>& tr
   }
 }
 
+// The current CAs. If they lack `successor`, which then joined after the running policy, also its CA in this
+// organization's latest vote. `entries` follow the stored entry `previous_index`.
+std::vector<TrustStore> ListSignerAuthorities(const LogContext& context, const std::string& successor,
+                                              const LogStore& store, uint64_t previous_index,
+                                              std::span<const LogEntry> entries) {
+  std::optional<std::string> certificate;
+  const auto scan_votes = [&](std::span<const LogEntry> chunk) {
+    for (const LogEntry& entry : chunk) {
+      if (entry.statement.author != context.GetOrganization()) continue;
+      const Record record = ParseRecord(entry.statement.text);
+      const auto* vote = std::get_if<PolicyRecord>(&record);
+      if (vote == nullptr || !vote->document.organizations.contains(successor)) continue;
+      VerifyStatement(entry.statement, context.trust_stores);
+      certificate = vote->document.organizations.at(successor).ca_certificate;
+    }
+  };
+  store.ScanEntries(previous_index, scan_votes);
+  scan_votes(entries);
+  std::vector<TrustStore> trust_stores = {context.trust_stores.front()};
+  if (certificate) trust_stores.emplace_back(std::map<std::string, std::string>{{successor, *certificate}});
+  return trust_stores;
+}
+
+// Whether only `context`, and not yet `store`, reflects a replacement.
+bool LacksReplacement(const LogContext& context, const LogStore& store) {
+  const CommitCertificate& certificate = store.GetMetadata().certificate;
+  return !store.GetReplacementEntry().IsWithin(certificate.position.index) &&
+         FindMissedReplacement(certificate, context.GetFirstParties());
+}
+
 }  // namespace
 
 LogReplica::LogReplica(const LogContext& context, const std::filesystem::path& directory)
@@ -39,7 +70,7 @@ LogReplica::LogReplica(const LogContext& context, const std::filesystem::path& d
       incarnation_(EncodeHex(GenerateRandomBytes(16))),
       store_(directory, context.observe_write) {
   const CommitCertificate& certificate = store_.GetMetadata().certificate;
-  if (certificate.position.index > 0) {
+  if (certificate.position.index > 0 && !LacksReplacement(context_, store_)) {
     CheckComputingParties(certificate, ListRequiredSigners(certificate, context_.GetFirstParties(),
                                                            store_.GetReplacementEntry()));
   }
@@ -63,6 +94,9 @@ ReplicaSummary LogReplica::MakeSummary() const {
 
 ReplicaSummary LogReplica::PromiseEpoch(const PromiseRequest& request) {
   const std::scoped_lock lock(mutex_);
+  // Otherwise edited files could form a quorum that no replacement has authorized.
+  if (LacksReplacement(context_, store_))
+    throw EnvironmentError("its federation file lists other computing_parties than its copy of the log");
   LogMetadata metadata = store_.GetMetadata();
   // Each epoch is promised once, so two incarnations of the sequencer never both obtain it.
   if (request.incarnation != incarnation_ || request.epoch <= metadata.promised_epoch) {
@@ -137,8 +171,15 @@ void LogReplica::CommitEntries(const LogPosition& previous, std::span<const LogE
                                const CommitCertificate& certificate) {
   const ReplacementEntry entry =
       FindReplacementEntry(GetSummary().replacement_entry, previous.index, entries);
-  VerifyCommitCertificate(certificate, ListRequiredSigners(certificate, context_.GetFirstParties(), entry),
-                          context_.GetCurrentTrust());
+  const ComputingParties signers = ListRequiredSigners(certificate, context_.GetFirstParties(), entry);
+  const std::string& successor = entry.replacement.successor;
+  if (entry.index == 0 || context_.trust_stores.front().GetCaCertificates().contains(successor)) {
+    VerifyCommitCertificate(certificate, signers, context_.GetCurrentTrust());
+  } else {
+    const std::scoped_lock lock(mutex_);
+    VerifyCommitCertificate(certificate, signers,
+                            ListSignerAuthorities(context_, successor, store_, previous.index, entries));
+  }
   if (VerifyChain(previous, entries) != certificate.position) {
     throw EnvironmentError(
         fmt::format("the certificate of index {} does not cover its entries", certificate.position.index));

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "common/error.h"
 #include "common/threads.h"
@@ -32,6 +33,20 @@ bool IsCommandRecord(const Record& record) {
   return std::holds_alternative<DeliveryRecord>(record) || std::holds_alternative<ApprovalRecord>(record) ||
          std::holds_alternative<RevocationRecord>(record) || std::holds_alternative<BatchRecord>(record) ||
          std::holds_alternative<PolicyRecord>(record) || std::holds_alternative<PurgeRecord>(record);
+}
+
+// Whether the log's rules may judge `statement` by an approval of `owner`.
+bool DependsOnApprovals(const Statement& statement, const std::string& owner) {
+  const Record record = ParseRecord(statement.text);
+  const auto* batch = std::get_if<BatchRecord>(&record);
+  if (batch == nullptr) return statement.author == owner;
+  const auto has_owner = [&](const std::string& table) {
+    return !batch->versions.contains(table) || batch->versions.at(table).contains(owner);
+  };
+  return batch->absent_owners.contains(owner) ||
+         std::ranges::any_of(batch->queries, [&](const BatchQuery& query) {
+           return query.absent_owners.contains(owner) || std::ranges::any_of(query.tables, has_owner);
+         });
 }
 
 }  // namespace
@@ -256,7 +271,7 @@ void Sequencer::CommitNextGroup(Epoch& epoch) {
 std::vector<Statement> Sequencer::ReadNewDeposits(Epoch& epoch, std::vector<Proposal>& proposals) {
   auto deposits = MapParties(
       [&](size_t party) { return CallParty(party, kReadDeposits, nullptr).get<std::vector<Statement>>(); });
-  epoch.has_read_deposits = true;
+  const bool is_first_read = !std::exchange(epoch.has_read_deposits, true);
   std::vector<Statement> statements;
   for (Statement& deposit : std::views::join(deposits)) {
     if (epoch.deposit_ids.contains(deposit.ComputeId())) continue;
@@ -266,13 +281,20 @@ std::vector<Statement> Sequencer::ReadNewDeposits(Epoch& epoch, std::vector<Prop
       statements.push_back(std::move(deposit));
     } catch (const UserError& error) {
       // Its holders have verified it, so its author may have been told that it binds.
-      const auto failure = std::make_exception_ptr(EnvironmentError(
-          fmt::format("a deposited revocation of {} must commit first, but {} cannot verify it: {}",
-                      deposit.author, context_.GetOrganization(), error.what())));
+      const std::string cause = fmt::format(
+          "a deposited revocation of {0} must commit first, but {1} cannot verify it: {2}; {1} must "
+          "save the current member file of {0}, and restart its nodes",
+          deposit.author, context_.GetOrganization(), error.what());
+      if (is_first_read) spdlog::warn("event=deposit_not_verified cause={:?}", cause);
+      std::vector<Proposal> remaining_proposals;
       for (Proposal& proposal : proposals) {
-        if (proposal.follows_deposits) proposal.committed_index.set_exception(failure);
+        if (proposal.follows_deposits && DependsOnApprovals(proposal.statement, deposit.author)) {
+          proposal.committed_index.set_exception(std::make_exception_ptr(EnvironmentError(cause)));
+        } else {
+          remaining_proposals.push_back(std::move(proposal));
+        }
       }
-      std::erase_if(proposals, std::mem_fn(&Proposal::follows_deposits));
+      proposals = std::move(remaining_proposals);
     }
   }
   return statements;

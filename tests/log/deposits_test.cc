@@ -107,11 +107,21 @@ TEST_F(DepositsTest, HoldsBackBatchesWhileTheSequencerLacksItsCa) {
   snapshot.policy_hash = "policy";
   cluster_.UseLog(0, [&](QueryLog& log) { log.CommitRecord(snapshot, kLogTestTimeout); });
 
-  const BatchRecord batch{.batch_id = "night", .policy_hash = "policy", .recipient = "office"};
-  const LogMessage proposal{0, 0, kProposeStatement, cluster_.SignRecord(0, batch)};
-  EXPECT_THAT(
-      [&] { cluster_.DeliverMessage(proposal); },
-      ThrowsMessage<EnvironmentError>(HasSubstr("a deposited revocation of bank1 must commit first")));
+  const BatchRecord unrelated_batch{.batch_id = "unrelated", .policy_hash = "policy", .recipient = "office"};
+  BatchRecord batch = unrelated_batch;
+  batch.batch_id = "night";
+  BatchRecord reading_batch = batch;
+  reading_batch.versions["loans"]["bank1"] = 1;
+  reading_batch.queries.emplace_back().tables = {"loans"};
+  batch.absent_owners = {"bank1"};
+  for (const BatchRecord& record : {batch, reading_batch}) {
+    const LogMessage proposal{0, 0, kProposeStatement, cluster_.SignRecord(0, record)};
+    EXPECT_THAT(
+        [&] { cluster_.DeliverMessage(proposal); },
+        ThrowsMessage<EnvironmentError>(HasSubstr("a deposited revocation of bank1 must commit first")));
+  }
+  cluster_.UseLog(0, [&](QueryLog& log) { log.CommitRecord(unrelated_batch, kLogTestTimeout); });
+  ApproveQuery("other", 1, /*node=*/1);
 
   cluster_.StopNode(0);
   cluster_.AddTrustStore(0, rotated_network.GetTrustStore());

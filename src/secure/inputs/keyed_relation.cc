@@ -188,6 +188,10 @@ std::optional<std::string> FindIndexBuilder(PlanAnalyzer& analyzer,
                                       federation.computing_parties.end());
   std::ranges::set_difference(std::views::keys(federation.organizations), analyzer.GetCatalog().absent_owners,
                               std::back_inserter(candidates));
+  if (federation.replacement) {  // the replaced party may never return
+    std::ranges::stable_partition(
+        candidates, [&](const std::string& name) { return name != federation.replacement->replaced_party; });
+  }
   for (const std::string& organization : candidates) {
     const auto can_see = [&](const KeyedRelation& relation) {
       return !relation.origins.empty() &&

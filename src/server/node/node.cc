@@ -5,6 +5,7 @@
 #include <condition_variable>
 #include <mutex>
 #include <thread>
+#include <utility>
 
 #include "common/directory_lock.h"
 #include "common/threads.h"
@@ -63,14 +64,18 @@ class RestartableNode : public Node {
     std::ignore = MakeTransportOptions(config_, MakeFederation(document));
   }
 
-  template <typename Value>
-  auto MakeRestartRequester(std::optional<Value>& member) {
-    return [this, &member](const Value& value) {
-      const std::scoped_lock lock(mutex_);
-      member = value;
-      is_restart_requested_ = true;
-      restart_requested_.notify_all();
-    };
+  void RequestPolicy(const PolicyDocument& document) {
+    const std::scoped_lock lock(mutex_);
+    policy_ = document;
+    is_restart_requested_ = true;
+    restart_requested_.notify_all();
+  }
+
+  void RequestReplacement(const PartyReplacement& replacement) {
+    const std::scoped_lock lock(mutex_);
+    if (std::exchange(replacement_, replacement) == replacement) return;
+    is_restart_requested_ = true;
+    restart_requested_.notify_all();
   }
 
   void StartServices() {
@@ -78,7 +83,10 @@ class RestartableNode : public Node {
     is_restart_requested_ = false;
     const std::optional<PolicyDocument> document = policy_;
     Federation federation = MakeFederation(document);
-    federation.replacement = replacement_;
+    // If the successor joined by a vote, a coordinator first takes the policy that lists it from its log.
+    if (replacement_ &&
+        (config_.role != Role::kCoordinator || federation.organizations.contains(replacement_->successor)))
+      federation.replacement = replacement_;
     lock.unlock();
     if (federation.replacement) {
       StoreReplacement(*federation.replacement, config_.state_directory);
@@ -94,8 +102,8 @@ class RestartableNode : public Node {
     const PolicySource source{MakePolicyDocument(file_federation_),
                               file_,
                               previous_file_hash_,
-                              MakeRestartRequester(policy_),
-                              MakeRestartRequester(replacement_),
+                              std::bind_front(&RestartableNode::RequestPolicy, this),
+                              std::bind_front(&RestartableNode::RequestReplacement, this),
                               [this](const PolicyDocument& next) { CheckPolicy(next); }};
     try {
       policies_.SetCurrentPolicy(source.file_policy, document);

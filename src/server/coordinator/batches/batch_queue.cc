@@ -46,7 +46,10 @@ BatchNeeds GetNeeds(const BatchRecord& batch, const Federation& federation,
       std::ranges::set_difference(table->second.owners, batch.absent_owners,
                                   std::inserter(needs.owners, needs.owners.end()));
       const std::optional<uint64_t> version = FindVersion(batch.versions, name, table->second.publisher);
-      if (version && large_public_versions.contains(*version)) needs.owners.insert(table->second.publisher);
+      const bool has_successor =
+          federation.replacement && federation.replacement->replaced_party == table->second.publisher;
+      if (version && large_public_versions.contains(*version) && !has_successor)
+        needs.owners.insert(table->second.publisher);
     }
   }
   for (const std::string& party : federation.computing_parties) needs.owners.erase(party);

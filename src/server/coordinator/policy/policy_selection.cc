@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "log/reruns.h"
 
@@ -22,14 +23,36 @@ const PolicyDocument* FindAdoptedPolicy(std::span<const PolicyAdoption> adoption
   return document;
 }
 
-// Whether the file has changed since the node's previous start, other than to a policy that was adopted in
-// its place.
-bool IsFileReplaced(std::span<const PolicyAdoption> adoptions, const PolicySource& source) {
-  std::set<std::string> hashes = {source.previous_file_hash};
+// Whether `policy_hash` is `first_hash`, or `adoptions` lead to it from there.
+bool IsReachable(std::span<const PolicyAdoption> adoptions, const std::string& first_hash,
+                 const std::string& policy_hash) {
+  std::set<std::string> hashes = {first_hash};
   for (const PolicyAdoption& adoption : adoptions) {
     if (hashes.contains(adoption.vote.previous_hash)) hashes.insert(adoption.vote.document.policy_hash);
   }
-  return !source.previous_file_hash.empty() && !hashes.contains(source.file_policy.policy_hash);
+  return hashes.contains(policy_hash);
+}
+
+// Whether the file has changed since the node's previous start, other than to a policy that was adopted in
+// its place.
+bool IsFileReplaced(std::span<const PolicyAdoption> adoptions, const PolicySource& source) {
+  return !source.previous_file_hash.empty() &&
+         !IsReachable(adoptions, source.previous_file_hash, source.file_policy.policy_hash);
+}
+
+// With a standby coordinator, the logged file may be the other machine's. This machine's file is then no
+// replacement if votes lead from it to the activated policy, and nobody has returned to it since.
+bool IsFileSuperseded(const PolicyChanges& changes, const Organization& organization,
+                      const PolicySource& source) {
+  const std::span<const PolicyAdoption> adoptions = changes.ListAdoptions(organization.name);
+  const std::string& file_hash = source.file_policy.policy_hash;
+  const auto has_returned = [&](const std::string& name) {
+    const PolicyActivation& activation = changes.GetActivation(name);
+    return activation.policy_hash == file_hash && activation.base_index >= adoptions.back().log_index;
+  };
+  return !organization.standby_address.empty() && !adoptions.empty() && !IsFileReplaced(adoptions, source) &&
+         IsReachable(adoptions, file_hash, changes.GetActivation(organization.name).policy_hash) &&
+         std::ranges::none_of(std::views::keys(source.file_policy.organizations), has_returned);
 }
 
 bool IsAnswerInTransit(const LoggedBatch& batch, const PolicyAdoption& adoption, int64_t unix_time) {
@@ -53,7 +76,8 @@ std::vector<const PolicyDocument*> ListSelectedPolicies(const PolicyChanges& cha
   std::vector<const PolicyDocument*> policies = {&source.file_policy};
   if (running.policy_hash != file_hash && FindAdoptedPolicy(adoptions, running.policy_hash) == nullptr) {
     policies = {&running};  // a restored log lacks its adoption
-  } else if (source.file->HasSeenPolicy(activation.file_policy_hash)) {
+  } else if (source.file->HasSeenPolicy(activation.file_policy_hash) ||
+             IsFileSuperseded(changes, running.organizations.at(organization), source)) {
     if (const PolicyDocument* adopted = FindAdoptedPolicy(adoptions, activation.policy_hash))
       policies = {adopted};
   }

@@ -20,6 +20,7 @@ namespace {
 
 constexpr size_t kIdLength = 12;
 constexpr std::chrono::seconds kCarryOverRetryInterval{10};
+constexpr std::chrono::seconds kStandbyPartyPollInterval{1};
 constexpr std::chrono::seconds kRestartHoldExtension{3};
 constexpr std::chrono::seconds kMaxRestartHold{30};
 
@@ -100,6 +101,8 @@ PolicyService::PolicyService(const CoordinatorContext& context, const Answers& a
       running_(MakePolicyDocument(context.federation)),
       former_recipients_(context, source_) {
   ServeEarlierPolicies(context_);
+  if (context.federation.standby_party.empty())
+    standby_party_thread_ = std::jthread(std::bind_front(&PolicyService::FollowStandbyParty, this));
   // After a takeover, the stored log is ahead of this machine's policy. FollowAdoptions would wait for a
   // stalled log, and so would revocations and stored answers.
   if (context.federation.organizations.at(context.organization).standby_address.empty()) return;
@@ -122,6 +125,22 @@ const PolicyDocument* PolicyService::FindDuePolicy(const LogState& state) const 
   const std::scoped_lock lock(hold_mutex_);
   if (!hold_deadline_) hold_deadline_ = now + kMaxRestartHold;
   return now < *hold_deadline_ && (hold_count_ > 0 || now < hold_end_time_) ? nullptr : due;
+}
+
+void PolicyService::FollowStandbyParty(const std::stop_token& stop_token) const {
+  while (SleepFor(kStandbyPartyPollInterval, stop_token) && !context_.log.IsReady()) {
+    try {
+      const auto [due, has_replacement] = context_.log.ReadState([&](const LogState& state) {
+        const PolicyDocument* policy = FindDuePolicy(state);
+        return std::pair(policy == nullptr ? std::nullopt : std::optional(*policy),
+                         state.GetReplacement().has_value());
+      });
+      if (due && (has_replacement || !ParsePolicyDocument(*due).standby_party.empty()))
+        return source_.request_restart(*due);
+    } catch (const std::exception& error) {
+      spdlog::warn("event=policy_not_read cause={:?}", error.what());
+    }
+  }
 }
 
 std::shared_ptr<void> PolicyService::HoldRestart() {

@@ -6,6 +6,7 @@
 #include <chrono>
 #include <mutex>
 #include <optional>
+#include <thread>
 
 #include "server/coordinator/context.h"
 #include "server/coordinator/outputs/answers.h"
@@ -42,6 +43,9 @@ class PolicyService {
  private:
   // Null if the running policy stays for now. Points into `state` or this object.
   const PolicyDocument* FindDuePolicy(const LogState& state) const;
+  // Until the log is ready, requests a restart with a due policy that has a standby party or its successor.
+  // After the loss of a party, the log cannot become ready under an earlier policy.
+  void FollowStandbyParty(const std::stop_token& stop_token) const;
   void CarryOver();
   // If this organization leaves, tells the others once it has stored its answers.
   void ConfirmDeparture() const;
@@ -70,6 +74,7 @@ class PolicyService {
   size_t hold_count_ = 0;
   std::chrono::steady_clock::time_point hold_end_time_;
   mutable std::optional<std::chrono::steady_clock::time_point> hold_deadline_;  // set once a restart is due
+  std::jthread standby_party_thread_;
 };
 
 // Throws EnvironmentError while this organization is between the adoption of a change and its restart.

@@ -318,12 +318,16 @@ std::vector<LoggedSnapshot> SnapshotReplicas::ListLiveSnapshots() const {
   const bool is_owner = std::ranges::any_of(context_.federation.tables, [&](const auto& table) {
     return std::ranges::count(table.second.owners, context_.organization) > 0;
   });
+  // A successor shares the large public tables of the party that it replaces (AddPublisherCopies).
+  const std::optional<PartyReplacement>& replacement = context_.federation.replacement;
+  const bool is_successor =
+      context_.organization == (replacement ? replacement->successor : context_.federation.standby_party);
   SnapshotVersions latest_versions = SelectVersions(context_);
   return context_.log.ReadState([&](const LogState& state) {
     std::vector<LoggedSnapshot> snapshots;
     for (const auto& [version, snapshot] : state.GetSnapshots()) {
       if (snapshot.is_dropped || snapshot.record->public_rows) continue;
-      const bool may_be_read = is_owner && snapshot.record->public_segments &&
+      const bool may_be_read = (is_owner || is_successor) && snapshot.record->public_segments &&
                                (latest_versions[snapshot.record->table][snapshot.owner] == version ||
                                 state.FindPinningBatch(version));
       if (snapshot.owner == context_.organization || may_be_read) snapshots.push_back(snapshot);
