@@ -137,11 +137,25 @@ void WriteGatewayFiles(const InitOptions& options) {
                            ParseAddress(options.gateway_address).host, directory.string());
 }
 
+// Those that must not change at a takeover.
+void CopyOtherCoordinatorSettings(const fs::path& directory, NodeConfig& config) {
+  if (!config.is_standby && !HasStandby(directory)) return;
+  const NodeConfig other =
+      LoadNodeConfig(GetConfigPath(directory, config.is_standby ? kCoordinatorName : kStandbyName));
+  config.replica_count = other.replica_count;
+  config.proxies = other.proxies;
+  config.alerts = other.alerts;
+}
+
 // Keeps an existing configuration, which the operator may have edited.
 void AddNode(const InitOptions& options, const OrganizationDirectory& directory, Role role,
              const std::string& name, const std::string& address) {
   const fs::path path = GetConfigPath(options.directory, name);
-  if (!fs::exists(path)) directory.WriteNode(MakeNodeConfig(options, role, name, address));
+  if (!fs::exists(path)) {
+    NodeConfig config = MakeNodeConfig(options, role, name, address);
+    if (role == Role::kCoordinator) CopyOtherCoordinatorSettings(options.directory, config);
+    directory.WriteNode(config);
+  }
   if (const std::vector<std::string> voter_addresses = ListVoterAddresses(options, name);
       !voter_addresses.empty() && LoadNodeConfig(path).voter_addresses.empty())
     AppendVoterAddresses(voter_addresses, path);

@@ -12,10 +12,17 @@ const Method<std::string, LedgerState> kGetLedgerState{MakeWorkerMessageType("wo
 const Method<std::optional<std::string>, BatchSeeds> kGetBatchSeeds{
     MakeWorkerMessageType("worker.get_batch_seeds")};
 const Method<NoBody, std::string> kGetListenerFailure{MakeWorkerMessageType("worker.get_listener_failure")};
+const Method<NoBody, std::string> kGetNodeName{MakeWorkerMessageType("worker.get_name")};
 const Method<NoBody, bool> kCheckEncryption{MakeWorkerMessageType("worker.check_encryption")};
 
 bool IsDiskAlmostFull(const std::filesystem::path& directory) {
   return std::filesystem::space(directory).available < kMinFreeDiskBytes;
+}
+
+NodeDescription DescribeNode(const std::string& policy_hash, const std::filesystem::path& state_directory,
+                             const std::string& certificate) {
+  return NodeDescription{GetBuildId(), policy_hash, std::time(nullptr), IsDiskAlmostFull(state_directory),
+                         IsRenewalDue(certificate) ? GetCertificateExpiry(certificate) : 0};
 }
 
 void ServeNodeDescription(Transport& transport, const Federation& federation,
@@ -24,11 +31,11 @@ void ServeNodeDescription(Transport& transport, const Federation& federation,
       transport, kDescribeNode,
       [policy_hash = federation.policy_hash, state_directory,
        certificate = transport.GetIdentity().GetCredentials().certificate](const std::string& /*filler*/) {
-        return NodeDescription{GetBuildId(), policy_hash, std::time(nullptr),
-                               IsDiskAlmostFull(state_directory),
-                               IsRenewalDue(certificate) ? GetCertificateExpiry(certificate) : 0};
+        return DescribeNode(policy_hash, state_directory, certificate);
       });
   ServeMethod(transport, kCheckEncryption, [](NoBody) { return GetStateEncryption() != nullptr; });
+  ServeMethod(transport, kGetNodeName,
+              [&transport](NoBody) { return transport.GetIdentity().GetPeer().name; });
   ServeLinkProbes(transport);
   if (transport.GetIdentity().GetPeer().role == Role::kWorker) ServeFailureCopies(transport, state_directory);
   ServeMethod(transport, kGetLedgerState, [&transport](const std::string& known_line) {

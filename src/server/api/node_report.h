@@ -22,11 +22,19 @@ extern const Method<std::optional<std::string>, BatchSeeds> kGetBatchSeeds;
 // Why a worker could not bind its metrics port; empty if it could, or has none.
 extern const Method<NoBody, std::string> kGetListenerFailure;
 
+// As in its certificate.
+extern const Method<NoBody, std::string> kGetNodeName;
+
 // Whether a worker encrypts its state.
 extern const Method<NoBody, bool> kCheckEncryption;
 
-// Registers the handlers of kDescribeNode, kCheckEncryption, kGetLedgerState, kGetBatchSeeds and
-// ServeLinkProbes, and at a worker that of ServeFailureCopies.
+struct NodeDescription;
+// The response to kDescribeNode. `certificate` is the node's, as PEM text.
+NodeDescription DescribeNode(const std::string& policy_hash, const std::filesystem::path& state_directory,
+                             const std::string& certificate);
+
+// Registers the handlers of kDescribeNode, kGetNodeName, kCheckEncryption, kGetLedgerState, kGetBatchSeeds
+// and ServeLinkProbes, and at a worker that of ServeFailureCopies.
 void ServeNodeDescription(Transport& transport, const Federation& federation,
                           const std::filesystem::path& state_directory);
 // The rows of the node's ledger: all, or those of one batch.

@@ -10,6 +10,7 @@
 #include "common/threads.h"
 #include "server/api/node_report.h"
 #include "server/coordinator/outputs/release_history.h"
+#include "server/coordinator/workers/worker_address_check.h"
 #include "server/coordinator/workers/worker_links.h"
 
 namespace tercet {
@@ -247,10 +248,12 @@ std::vector<Diagnosis> DiagnoseOrganization(const CoordinatorContext& context, S
 
   std::vector<std::pair<std::string, Endpoint>> nodes;
   const std::vector<WorkerStatus> workers = replicas.RefreshWorkers().ListKnownWorkers();
+  std::vector<WorkerAddress> live_workers;  // the first of `nodes`
   nodes.reserve(workers.size() + context.federation.organizations.size());
   if (workers.empty()) diagnoses.push_back({"workers", false, "no worker has contacted the coordinator"});
   for (const WorkerStatus& worker : workers) {
     if (worker.is_live) {
+      live_workers.push_back({worker.name, worker.address});
       nodes.push_back({"worker " + worker.name, {context.organization, worker.address}});
     } else {
       diagnoses.push_back(
@@ -267,7 +270,13 @@ std::vector<Diagnosis> DiagnoseOrganization(const CoordinatorContext& context, S
   const size_t first_index = diagnoses.size();
   diagnoses.resize(first_index + nodes.size());
   RunInParallel(nodes.size(), [&](size_t node) {
-    diagnoses[first_index + node] = DiagnoseNode(context, nodes[node].first, nodes[node].second);
+    Diagnosis& diagnosis = diagnoses[first_index + node];
+    diagnosis = DiagnoseNode(context, nodes[node].first, nodes[node].second);
+    if (node >= live_workers.size() || !diagnosis.is_healthy) return;
+    diagnosis = RunCheck(diagnosis.subject, [&] {
+      if (const auto conflict = FindAddressConflict(context, live_workers[node])) throw UserError(*conflict);
+      return diagnosis.detail;
+    });
   });
   if (std::ranges::all_of(std::span(diagnoses).subspan(first_index), &Diagnosis::is_healthy))
     std::ranges::move(DiagnoseWorkerLinks(context), std::back_inserter(diagnoses));

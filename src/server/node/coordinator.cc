@@ -37,6 +37,7 @@
 #include "server/coordinator/snapshots/source_discovery.h"
 #include "server/coordinator/workers/worker_links.h"
 #include "server/failover/mirror_sender.h"
+#include "server/failover/standby_checks.h"
 #include "server/feedback/feedback_shares.h"
 #include "server/feedback/part_opening.h"
 #include "server/monitoring/coordinator_monitor.h"
@@ -84,23 +85,17 @@ LogContext MakeLogContext(Transport& transport, const Federation& federation, co
           policy_source.request_replacement};
 }
 
-Diagnosis DiagnoseStandby(MirrorSender& mirror) {
-  try {
-    return {"standby", true, mirror.CheckTakeover()};
-  } catch (const EnvironmentError& error) {
-    return {"standby", false, error.what()};
-  }
-}
-
 // Connects the services to the transport, the listeners and the loops.
 class Coordinator : public Node {
  public:
   Coordinator(const NodeConfig& config, Federation federation, TransportOptions transport_options,
               const NodeOptions& options, const PolicySource& policy_source)
-      : federation_(std::move(federation)),
+      : config_(config),
+        federation_(std::move(federation)),
         worker_discovery_end_(std::chrono::steady_clock::now() +
                               kStartupHeartbeatCount * options.runtime_timeouts.heartbeat_interval),
         mirror_(options.mirror),
+        has_lease_(options.has_lease),
         transport_(std::move(transport_options)),
         log_(MakeLogContext(transport_, federation_, options, policy_source), config.state_directory / "log"),
         runtime_(std::make_unique<RuntimeCoordinator>(
@@ -224,6 +219,7 @@ class Coordinator : public Node {
       // Earlier releases stored no roster, so only the registry lists a worker that was removed under them.
       if (std::ranges::count(ledger_registry_.ListKnownWorkers(), name, &WorkerStatus::name) > 0)
         workers.AddWorkers({name});
+      if (mirror_ != nullptr && !workers.IsRetired(name)) CheckWorkerIsNoWitness(name, *mirror_);
       workers.RetireWorker(name);
     });
     ServeWhenReady(kListSnapshots, [this](NoBody) { return ListSnapshots(context_); });
@@ -298,7 +294,8 @@ class Coordinator : public Node {
       std::ranges::copy(share_maintenance_.DiagnoseReplicas(), std::back_inserter(diagnoses));
       std::ranges::copy(monitor_->GetDiagnoses(), std::back_inserter(diagnoses));
       if (const auto failure = postgres_failure_.load()) diagnoses.push_back({"PostgreSQL", false, *failure});
-      if (mirror_ != nullptr) diagnoses.push_back(DiagnoseStandby(*mirror_));
+      if (std::optional<Diagnosis> diagnosis = DiagnoseStandby(config_, mirror_))
+        diagnoses.push_back(std::move(*diagnosis));
       return diagnoses;
     });
   }
@@ -424,7 +421,7 @@ class Coordinator : public Node {
     if (address.empty()) return;
     try {
       postgres_server_.emplace(address, transport_.GetIdentity(), transport_.GetTrustStore(),
-                               MakeUserServices());
+                               MakeUserServices(), has_lease_);
     } catch (const EnvironmentError& error) {
       spdlog::error("event=postgres_listener_failed cause={:?}", error.what());
       postgres_failure_.store(std::make_shared<const std::string>(
@@ -445,6 +442,7 @@ class Coordinator : public Node {
       throw EnvironmentError(fmt::format("the coordinator of {} is catching up, and waiting for {}",
                                          context_.organization, reason));
     };
+    if (has_lease_ && !has_lease_()) fail("the renewal of its lease");
     if (!log_.IsReady()) fail(log_.GetStallReason());
     if (policy_service_.IsRestartDue()) fail("its restart with the new policy");
     if (const std::optional<std::string> recovery = loops_.FindPendingRecovery()) fail(*recovery);
@@ -543,11 +541,13 @@ class Coordinator : public Node {
                      [this] { output_shares_.RepairOutputs(); });
   }
 
+  const NodeConfig config_;
   const Federation federation_;
   const std::chrono::steady_clock::time_point worker_discovery_end_;
   const std::chrono::steady_clock::time_point catch_up_end_ = std::chrono::steady_clock::now() + kLogTimeout;
   std::stop_source stop_source_;
-  MirrorSender* const mirror_;  // null without a standby
+  MirrorSender* const mirror_;             // null without a standby
+  const std::function<bool()> has_lease_;  // likewise
   Transport transport_;
   QueryLog log_;
   std::unique_ptr<RuntimeCoordinator> runtime_;

@@ -3,12 +3,17 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <asio/io_context.hpp>
+
 #include "common/directory_lock.h"
 #include "common/threads.h"
 #include "net/address.h"
+#include "net/sockets.h"
+#include "server/api/node_report.h"
 #include "server/failover/mirror_receiver.h"
 #include "server/failover/mirrored_file_system.h"
 #include "server/failover/mirrored_files.h"
+#include "server/failover/standby_checks.h"
 #include "server/monitoring/metrics_service.h"
 #include "server/storage/policy_store.h"
 
@@ -68,6 +73,8 @@ class VotingNode : public Node {
     } else {
       StoreFilePolicy(config, federation_);
       receiver_ = std::make_unique<MirrorReceiver>(transport_, voter_, disk_, config.state_directory);
+      ServeMethod(transport_, kCheckStart,
+                  [this](uint64_t replica_count) { return CheckStart(replica_count); });
       term_thread_ = std::jthread([this](const std::stop_token& stop_token) { RunTerms(stop_token); });
     }
     transport_.StartServing();
@@ -81,6 +88,24 @@ class VotingNode : public Node {
   }
 
  private:
+  // For `tercet doctor` at a passive coordinator. Throws if its files or its port would fail a takeover.
+  NodeDescription CheckStart(uint64_t replica_count) const {
+    if (config_.replica_count != replica_count) {
+      throw UserError(
+          fmt::format("its replica_count is {}, not {}; give both coordinators the same, and restart",
+                      config_.replica_count, replica_count));
+    }
+    const Federation federation = LoadFederation(config_.federation_file);
+    const TransportOptions options = MakeTransportOptions(config_, federation);
+    asio::io_context io_context;
+    OpenAcceptor(io_context.get_executor(), config_.listen_address);
+    // A takeover reads the file again, but the voter keeps the certificate of its start.
+    const std::string& certificate =
+        std::ranges::min(options.identity.GetCredentials().certificate,
+                         transport_.GetIdentity().GetCredentials().certificate, {}, GetCertificateExpiry);
+    return DescribeNode(federation.policy_hash, config_.state_directory, certificate);
+  }
+
   void RunTerms(const std::stop_token& stop_token) {
     while (!stop_token.stop_requested()) {
       try {

@@ -18,7 +18,8 @@ constexpr std::chrono::seconds kDrainTimeout{1};
 
 }  // namespace
 
-ClientSocket::ClientSocket(asio::ip::tcp::socket socket) : socket_(io_context_) {
+ClientSocket::ClientSocket(asio::ip::tcp::socket socket, std::function<bool()> may_write)
+    : may_write_(std::move(may_write)), socket_(io_context_) {
   ConfigureSocket(socket);
   const asio::ip::tcp protocol = socket.local_endpoint().protocol();
   socket_.assign(protocol, socket.release());
@@ -47,6 +48,7 @@ void ClientSocket::ReadExactly(std::span<char> bytes) {
 }
 
 void ClientSocket::Write(std::string_view bytes) {
+  if (may_write_ && !may_write_()) throw ConnectionClosed("this coordinator has lost its lease");
   if (tls_) {
     RunOperation(tls_->Write(bytes));
     RunOperation(tls_->Flush());

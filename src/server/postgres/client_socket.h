@@ -3,6 +3,7 @@
 
 #include <asio/io_context.hpp>
 #include <chrono>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -16,7 +17,8 @@ class ClientSocket : public ByteStream {
  public:
   using Clock = std::chrono::steady_clock;
 
-  explicit ClientSocket(asio::ip::tcp::socket socket);
+  // Write fails while `may_write`, which is optional, returns false.
+  ClientSocket(asio::ip::tcp::socket socket, std::function<bool()> may_write);
 
   void ReadExactly(std::span<char> bytes) override;
   void Write(std::string_view bytes) override;
@@ -36,6 +38,7 @@ class ClientSocket : public ByteStream {
   template <typename Result>
   Result RunOperation(asio::awaitable<Result> operation);
 
+  const std::function<bool()> may_write_;
   asio::io_context io_context_{1};
   asio::ip::tcp::socket socket_;
   std::optional<TlsStream> tls_;

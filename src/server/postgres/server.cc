@@ -25,7 +25,8 @@ namespace {
 struct Connection : ClientChannel {
   enum class Phase { kStartup, kSession, kClosing, kClosed };
 
-  explicit Connection(asio::ip::tcp::socket accepted_socket) : socket(std::move(accepted_socket)) {}
+  Connection(asio::ip::tcp::socket accepted_socket, std::function<bool()> has_lease)
+      : socket(std::move(accepted_socket), std::move(has_lease)) {}
 
   void SendNotice(std::string_view message) override { stream.SendNotice(message); }
 
@@ -50,8 +51,9 @@ using enum Connection::Phase;
 class Server::Listener {
  public:
   Listener(const std::string& address, const Identity& identity, const TrustStore& trust_store,
-           UserServices services)
+           UserServices services, std::function<bool()> has_lease)
       : services_(std::move(services)),
+        has_lease_(std::move(has_lease)),
         trust_store_(trust_store),
         tls_context_(CreateTlsContext(identity, trust_store)),
         acceptor_(OpenAcceptor(io_context_.get_executor(), address)) {
@@ -87,7 +89,7 @@ class Server::Listener {
     if (CountConnections(kStartup) >= kMaxStartupCount) DisplaceOldestStartup();
     try {
       std::list<Connection> added;
-      Connection& connection = added.emplace_back(std::move(socket));
+      Connection& connection = added.emplace_back(std::move(socket), has_lease_);
       connection.thread = std::jthread([this, &connection] { RunConnection(connection); });
       connections_.splice(connections_.end(), added);
     } catch (const std::system_error& error) {
@@ -176,6 +178,7 @@ class Server::Listener {
   }
 
   const UserServices services_;
+  const std::function<bool()> has_lease_;
   const TrustStore trust_store_;
   const TlsContextPtr tls_context_;
   asio::io_context io_context_{1};
@@ -186,8 +189,9 @@ class Server::Listener {
 };
 
 Server::Server(const std::string& address, const Identity& identity, const TrustStore& trust_store,
-               UserServices services)
-    : listener_(std::make_unique<Listener>(address, identity, trust_store, std::move(services))) {}
+               UserServices services, std::function<bool()> has_lease)
+    : listener_(std::make_unique<Listener>(address, identity, trust_store, std::move(services),
+                                           std::move(has_lease))) {}
 
 Server::~Server() = default;
 

@@ -20,9 +20,10 @@ inline constexpr std::chrono::seconds kAuthenticationTimeout{10};
 // `services`.
 class Server {
  public:
-  // Throws EnvironmentError if it cannot listen on `address`.
+  // Throws EnvironmentError if it cannot listen on `address`. While `has_lease` returns false, a connection
+  // closes instead of sending, as in TransportOptions.
   Server(const std::string& address, const Identity& identity, const TrustStore& trust_store,
-         UserServices services);
+         UserServices services, std::function<bool()> has_lease = {});
   ~Server();
 
  private:

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "common/threads.h"
+#include "server/coordinator/workers/worker_address_check.h"
 
 namespace tercet {
 
@@ -33,8 +34,28 @@ size_t StorageWorkers::CountRequiredReplicas() const {
   return std::clamp<size_t>(ListKnownWorkers().size(), 1, context_.replica_count);
 }
 
+std::optional<std::string> StorageWorkers::CheckAddress(const WorkerAddress& worker,
+                                                        std::chrono::milliseconds timeout) const {
+  std::optional<std::string> conflict = FindAddressConflict(context_, worker, timeout);
+  const std::scoped_lock lock(mutex_);
+  address_conflicts_[{worker.name, worker.address}] = conflict;
+  return conflict;
+}
+
+std::optional<std::string> StorageWorkers::FindKnownConflict(const WorkerAddress& worker) const {
+  constexpr std::chrono::seconds kFirstCheckTimeout{2};
+  if (const std::scoped_lock lock(mutex_); address_conflicts_.contains({worker.name, worker.address}))
+    return address_conflicts_.at({worker.name, worker.address});
+  try {
+    return CheckAddress(worker, kFirstCheckTimeout);
+  } catch (const EnvironmentError&) {
+    return std::nullopt;
+  }
+}
+
 std::vector<WorkerAddress> StorageWorkers::ListRunningWorkers() const {
   std::vector<WorkerAddress> workers = context_.ListLiveWorkers();
+  std::erase_if(workers, [&](const WorkerAddress& worker) { return FindKnownConflict(worker).has_value(); });
   const std::scoped_lock lock(mutex_);
   for (WorkerAddress& worker : workers) {
     if (failure_domains_.contains(worker.name)) worker.failure_domain = failure_domains_.at(worker.name);
@@ -46,6 +67,10 @@ std::vector<WorkerAddress> StorageWorkers::ListStorageWorkers() const {
   std::vector<WorkerAddress> live_workers = ListRunningWorkers();
   const size_t required_count = CountRequiredReplicas();
   if (live_workers.size() >= required_count) return live_workers;
+  for (const WorkerAddress& worker : context_.ListLiveWorkers()) {
+    if (const std::optional<std::string> conflict = FindKnownConflict(worker))
+      throw EnvironmentError(*conflict);
+  }
   std::vector<std::string> absent_names;
   for (const WorkerStatus& worker : ListKnownWorkers()) {
     if (std::ranges::count(live_workers, worker.name, &WorkerAddress::name) == 0)
@@ -69,6 +94,7 @@ std::vector<WorkerInventory> StorageWorkers::CollectInventories() {
   std::vector<std::optional<StorageInventory>> responses(workers.size());
   RunInParallel(workers.size(), [&](size_t index) {
     try {
+      if (CheckAddress(workers[index], kCallTimeout)) return;
       responses[index] = context_.CallWorker(workers[index], kGetInventory, roster);
     } catch (const EnvironmentError& error) {
       spdlog::debug("event=inventory_unavailable cause={:?}", error.what());

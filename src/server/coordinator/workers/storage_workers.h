@@ -27,7 +27,7 @@ class StorageWorkers {
   bool IsRetired(const std::string& name) const;
   // The configured replica_count, unless fewer workers are known.
   size_t CountRequiredReplicas() const;
-  // Sorted by name, with their failure domains.
+  // Sorted by name, with their failure domains. Omits one whose address reaches another node.
   std::vector<WorkerAddress> ListRunningWorkers() const;
   // Those. Throws EnvironmentError, naming the others, if they are too few for the replicas of a new
   // snapshot.
@@ -44,10 +44,18 @@ class StorageWorkers {
   void RetireWorker(const std::string& name);
 
  private:
+  // FindAddressConflict, whose result it stores.
+  std::optional<std::string> CheckAddress(const WorkerAddress& worker,
+                                          std::chrono::milliseconds timeout) const;
+  // The stored result. Without one it asks, and counts no response as no conflict.
+  std::optional<std::string> FindKnownConflict(const WorkerAddress& worker) const;
+
   const CoordinatorContext& context_;
   mutable RosterStore roster_;
   mutable std::mutex mutex_;
   std::map<std::string, std::string> failure_domains_;  // by worker name, as of its last inventory
+  // By name and address.
+  mutable std::map<std::pair<std::string, std::string>, std::optional<std::string>> address_conflicts_;
 };
 
 }  // namespace tercet

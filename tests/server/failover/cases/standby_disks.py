@@ -21,11 +21,13 @@ TIMEOUT_SECONDS = 120
 TIMEOUT_OPTION = f"--timeout={TIMEOUT_SECONDS}"
 
 
-def start_pairs(federation: Federation, *options: str) -> None:
+def start_pairs(federation: Federation, *options: str, worker_count: int = 1) -> str:
+    """Returns the output of `dev up`."""
     policy_file = federation.write_policy(SCHEMA, TABLES, "abc")
-    arguments = f"--federation {policy_file} --workers 1 --threads 2 --memory-mib 1024 --standbys".split()
-    check_success(federation.run_command("dev", "up", *arguments, *options), "`dev up`")
+    arguments = f"--federation {policy_file} --threads 2 --memory-mib 1024 --standbys".split()
     federation.write_file(QUERY_FILE, "SELECT sum(amount) FROM t")
+    result = federation.run_command("dev", "up", *arguments, f"--workers={worker_count}", *options)
+    return check_success(result, "`dev up`").stdout
 
 
 def start_with_report(federation: Federation, *options: str) -> tuple[str, str]:

@@ -1,0 +1,25 @@
+// What an operator's commands check about an organization's standby coordinator and its witness.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "net/node_config.h"
+#include "server/api/worker_protocol.h"
+#include "server/failover/protocol.h"
+
+namespace tercet {
+
+class MirrorSender;
+
+// To the passive coordinator. Fails if it could not start, or would not keep the request's replica_count.
+inline constexpr Method<uint64_t, NodeDescription> kCheckStart{
+    MakeFailoverMessageType("failover.check_start")};
+
+// The line `standby` of `tercet doctor`, unless the organization has none. `mirror` is null without voters.
+std::optional<Diagnosis> DiagnoseStandby(const NodeConfig& config, MirrorSender* mirror);
+
+// Throws UserError unless the witness answers, which shows that the stopped worker `name` is another one.
+void CheckWorkerIsNoWitness(const std::string& name, const MirrorSender& mirror);
+
+}  // namespace tercet
