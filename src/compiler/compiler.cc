@@ -131,8 +131,10 @@ class BatchCompiler {
     Query imported = ImportUnruledQuery(database_, catalog_, bound);
     const PlanPtr unruled_root = imported.root;
     imported.root = ApplyQueryRules(imported, catalog_, database_);
+    const bool was_accepted = options_.earlier_queries.contains(query.name);
     const std::optional<FeedbackShape> shape =
-        AnalyzeFeedback(searches_[index]->GetAnalyzer(), {unruled_root, imported.column_names});
+        AnalyzeFeedback(searches_[index]->GetAnalyzer(), {unruled_root, imported.column_names},
+                        /*checks_totals=*/true, was_accepted);
     QueryExposure exposure =
         DescribeExposure(catalog_.federation, imported,
                          shape ? "For its own keys, each owner" : options_.recipient, bound.read_columns);
@@ -143,13 +145,20 @@ class BatchCompiler {
     for (const PlanColumn& column : imported.root->columns)
       negative_nan_outputs_[index].push_back(negative_nan_columns.contains(column.id));
     if (shape) {
+      if (was_accepted && shape->few_owners_cause)
+        throw UserError(FormatFewOwnersRefusal(*shape->few_owners_cause));
       CheckFeedback(*shape, query);
       return imported;
     }
     CheckReleasePolicy(imported, options_.recipient, catalog_);
-    GuardedQuery guarded =
-        GuardAggregates(imported, unruled_root, options_.recipient, searches_[index]->GetAnalyzer());
+    GuardedQuery guarded = GuardAggregates(imported, unruled_root, options_.recipient,
+                                           searches_[index]->GetAnalyzer(), was_accepted);
     query.detail = guarded.detail;
+    // A name or a computed label can stand for a key.
+    if (!guarded.query) {
+      std::erase_if(query.disclosures,
+                    [](const std::string& disclosure) { return disclosure.starts_with(kCoarseRowsPrefix); });
+    }
     if (!guarded.query || guarded.query->root != imported.root)
       query.disclosures.push_back(DescribeDetail(guarded.detail, options_.recipient));
     if (!options_.guarded_queries.contains(query.name)) return imported;

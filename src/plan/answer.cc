@@ -23,9 +23,9 @@ constexpr std::array<const char*, kOutputErrorPlaneCount> kErrorMessages = {
 constexpr const char* kInternalErrorMessage =
     "an owner's statement failed with an internal error; the log of the worker that ran it has the details";
 constexpr const char* kWithheldErrorMessage =
-    "the answer is withheld, since it could show values row by row: a group, or the part of one that a "
-    "FILTER or a CASE "
-    "selects, rests on a single row of another owner; use wider groups or HAVING count(*) >= 3, or ask each "
+    "the answer is withheld, since it could show values row by row: a group, the part of one that a FILTER "
+    "or a CASE selects, or the difference of its sums rests on a single row or customer of other owners; use "
+    "wider groups or a minimum such as HAVING count(*) >= 3 or count(DISTINCT customer) >= 3, or ask each "
     "owner to run `tercet approve --allow-detail`";
 
 const char* GetErrorMessage(uint64_t error_planes) {

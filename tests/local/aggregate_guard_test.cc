@@ -372,6 +372,36 @@ TEST(AggregateGuardTest, TheRecipientsOwnRowsHideNothing) {
   CheckCases({"c", "b"}, "owners = ['c', 'b']\n", {{kDetail, "SELECT sum(amount) FROM loans"}});
 }
 
+TEST(AggregateGuardTest, AQueryThatFormat4AcceptedKeepsItsAnswer) {
+  const Cases cases = {
+      {kReleased, "SELECT sum(amount) FROM loans WHERE id IN (7, 8)"},
+      {kReleased, "SELECT stddev(amount), bool_or(serial > 30) FROM loans"},
+      {kReleased, "SELECT stddev(amount) FROM loans WHERE id < 3"},
+      {kReleased, "SELECT sum(CASE currency WHEN 0 THEN amount * 2 WHEN 1 THEN -amount END) FROM loans"},
+      {kReleased, "SELECT sum(greatest(amount - 130, 0)), count_if(amount > 130) FROM loans"},
+      {kReleased, "SELECT sum(amount - id) FROM loans WHERE currency = 1 OR customer < 9"},
+      {kReleased, "SELECT id // 10, avg(amount + 1) FROM loans GROUP BY 1"},
+      {kReleased, "SELECT sum(fee) FROM loans WHERE fee IN (FROM range(9))"},
+      {kReleased, "SELECT sector, sum(amount * sector) FROM loans JOIN register USING (customer) GROUP BY 1"},
+      {kWithheld, "SELECT stddev(amount) FROM loans WHERE id < 2"},
+      {kWithheld, "SELECT sum(amount), sum(amount) FILTER (id <> 7) FROM loans"},
+      {kWithheld, "SELECT sum(CASE WHEN id = 7 THEN amount ELSE 1000000 END) FROM loans"},
+      {kWithheld, "SELECT sum(amount * w) FROM (SELECT *, 1 + 999999 * (id = 7)::INTEGER AS w FROM loans)"},
+      {kWithheld, "SELECT sum(amount), sum(fee), sum(amount + fee) FROM loans"},
+      {kWithheld, "SELECT sum(amount), sum(amount + 0 * fee) FROM loans"},
+      {kWithheld, "SELECT sum(greatest(amount, 158)) FROM loans"},
+      {kWithheld, "SELECT count_if(id = 7 AND amount > 100) FROM loans"},
+      {kWithheld, "SELECT sum(amount) FROM loans WHERE id = 7 OR currency = 0"},
+      {kWithheld, "SELECT sum(id - customer) FROM loans WHERE id <= 20"},
+      {kWithheld, "SELECT sum(abs(id - customer)) FROM loans WHERE id <= 20"},
+      {kWithheld, "SELECT sum(least(id, customer)), sum(id) FROM loans WHERE id <= 20"},
+      {kWithheld, "SELECT sum(loss + 1) - count(*) FROM loans"},
+      {kWithheld, "SELECT sum(amount) FROM loans WHERE customer IN (7, -1)"},
+      {kDetail, "SELECT if(id = 7, fee, id // 2) FROM loans GROUP BY 1 HAVING count(*) >= 3"},
+  };
+  CheckCases({"b", "a"}, "owners = ['b', 'a']\nunique = [['id']]\n", cases, /*was_accepted=*/true);
+}
+
 class GuardedCorpusTest : public testing::TestWithParam<std::string> {};
 
 // DuckDB's evaluation of the unoptimized guard gives the expected verdict.

@@ -279,6 +279,13 @@ TEST(FeedbackReportTest, ASubtotalIsOneColumnThatIsNoKey) {
                                "sum(amount) - sum(stage)", "sum(amount) * 2", "sum(coalesce(amount, 1))"})
     EXPECT_THAT(CompileFewOwnersCause(format_report(subtotal)), Optional(HasSubstr("one column")))
         << subtotal;
+
+  const CompileOptions options{.recipient = "c", .defers_plan_refusals = true, .earlier_queries = {"report"}};
+  const QueryPlan accepted =
+      CompileReport(format_report("sum(amount) - sum(stage)"), options).queries.front();
+  EXPECT_EQ(accepted.feedback.value().few_owners_cause, std::nullopt);
+  EXPECT_THAT(CompileReport(format_report("sum(amount) + borrower"), options).queries.front().refusal,
+              Optional(HasSubstr("--allow-few-owners")));
 }
 
 TEST(FeedbackReportTest, RefusesOtherShapes) {

@@ -95,6 +95,8 @@ def case_approve_states_what_an_answer_implies(federation: Federation) -> None:
         (make_feedback_sql("sum(amount) AS x", "sum(x) AS total", "total"), "can estimate it"),
     ):
         check_condition(phrase in review_sql(sql), phrase, f"no such line for {sql}")
+    report = review_sql("SELECT name, sum(amount) FROM loans JOIN register USING (borrower) GROUP BY 1")
+    check_condition("needs --allow-detail" in report and "by a key" not in report, "only a warning", report)
 
 
 def case_rule_removes_total_of_dominant_lender(federation: Federation) -> None:
