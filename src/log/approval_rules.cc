@@ -186,10 +186,9 @@ class ApprovalCheck {
         return !batch.counts_absent_inputs || parts == earlier.versions.end() || parts->second.empty();
       return parts != earlier.versions.end() && parts->second == batch.versions.at(table);
     };
-    // The guard, or the rules of another policy, may have withheld rows from `run`.
+    // The guard, or the rules and limits of another policy, may have withheld rows from `run`.
     const bool can_show_more =
-        (query.allows_detail && !run.GetQuery().allows_detail) ||
-        (earlier.policy_hash != batch.policy_hash && run.batch->log_index < approval_.first_index);
+        (query.allows_detail && !run.GetQuery().allows_detail) || earlier.policy_hash != batch.policy_hash;
     return run.GetQuery().arguments == query.arguments &&
            run.GetQuery().absent_owners == query.absent_owners &&
            std::ranges::all_of(query.tables, has_equal_parts) && (batch.format < 5 || !can_show_more);
@@ -211,11 +210,25 @@ class ApprovalCheck {
     return batch_.versions.at(table).at(controllers_.at(table));
   }
 
-  // Whether the owner could see the snapshot when it approved.
+  bool WasLogged(uint64_t version) const {
+    return state_.GetSnapshots().at(version).log_index <= approval_.base_index;
+  }
+
+  // Whether the snapshot has the rows of the one that was the latest when the owner approved.
+  bool HasApprovedRows(uint64_t version) const {
+    const LoggedSnapshot& snapshot = state_.GetSnapshots().at(version);
+    const DeliveryOrder& order = state_.GetDeliveryOrder(snapshot.record->table, snapshot.owner);
+    return std::ranges::any_of(state_.GetSnapshots(), [&](const auto& other) {
+      return other.second.content_version == snapshot.content_version && WasLogged(other.first) &&
+             order.HasDelivery(other.first) &&
+             std::ranges::none_of(order.ListSuccessors(other.first),
+                                  [&](uint64_t successor) { return WasLogged(successor); });
+    });
+  }
+
+  // Whether the owner could see the snapshot's rows when it approved.
   bool IsKnown(uint64_t version) const {
-    const std::map<uint64_t, LoggedSnapshot>& snapshots = state_.GetSnapshots();
-    return snapshots.at(batch_.format >= 5 ? snapshots.at(version).content_version : version).log_index <=
-           approval_.base_index;
+    return WasLogged(version) || (batch_.format >= 5 && HasApprovedRows(version));
   }
 
   bool PrecedesApproval(const QueryRun& run) const { return run.batch->log_index <= approval_.base_index; }
@@ -253,7 +266,8 @@ class ApprovalCheck {
   }
 
   // Whether the approval covers the step from the snapshot of `table` that `latest_run` read to this batch's.
-  // It covers one such step, to a snapshot that the owner could see.
+  // It covers one such step: to any snapshot that the owner could see for the first answer, and to the one
+  // that was the latest for a further answer.
   bool CoversChange(const QueryRun& latest_run, const std::string& table) const {
     const uint64_t version = GetControlledVersion(table);
     if (!IsKnown(version)) return false;
@@ -261,6 +275,7 @@ class ApprovalCheck {
     if (batch_.format < 5)
       return std::ranges::none_of(state_.ListSuccessors(version, format_),
                                   [&](uint64_t successor) { return IsKnown(successor); });
+    if (!HasApprovedRows(version)) return false;
     const std::optional<QueryRun> earlier_run = state_.FindLatestRun(
         approval_, [&](const QueryRun& run) { return PrecedesApproval(run) && IsNewAnswer(run); });
     const auto has_changed_table = [&](const QueryRun& run) {

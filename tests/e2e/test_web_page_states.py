@@ -2,6 +2,8 @@
 
 import re
 
+import pytest
+
 import test_web_page
 from harness import wait_until
 from test_web_page import sign_in, wait_for_text
@@ -56,3 +58,12 @@ def test_page_does_not_deny_the_batches_while_its_coordinator_catches_up(tercet,
     tercet.run("dev", "restart", "north/coordinator")
     wait_for_text(browser, "#problem", "catching up")
     assert read_text(browser, "batches") == "The list of batches is unavailable."
+
+
+@pytest.mark.xfail(reason="bug_750: the list shows one state per batch", raises=AssertionError, strict=True)
+def test_batch_list_shows_every_state(tercet, running_federation, browser):
+    (tercet.directory / "draft.sql").write_text("SELECT count(*) + 750 FROM sales")
+    tercet.run("run", "--batch-id=mixed", running_federation.totals_query, "draft.sql", expected_exit_code=1)
+    sign_in(browser, open_page(tercet, browser))
+    wait_for_text(browser, "#batches", "1 refused")
+    assert "1 released" in read_text(browser, "batches")

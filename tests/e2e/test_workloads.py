@@ -34,8 +34,15 @@ def test_plan_costs_are_recorded(tercet):
 
 
 BUG_140 = pytest.mark.xfail(
-    reason="bug_140: q10 is refused with default sizes", raises=AssertionError, strict=True
+    reason="bug_140: a join on a band is refused with default sizes", raises=AssertionError, strict=True
 )
+
+
+@BUG_140
+def test_transmission_night_is_accepted_with_default_sizes():
+    """test_plan_costs_are_recorded keeps the file true."""
+    lines = plan_costs.PLAN_COSTS_PATH.read_text().splitlines()
+    assert [line for line in lines if line.startswith("transmission,") and ",refused," in line] == []
 
 
 @pytest.mark.parametrize("night", [pytest.param("insurance", marks=BUG_140), "payments"])

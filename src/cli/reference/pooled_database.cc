@@ -38,8 +38,28 @@ void SelectOptimizers(DuckDbConnection& connection, bool optimizes_joins) {
   connection.Execute("SET disabled_optimizers = " + QuoteString(std::get<std::string>(names.rows[0][0])));
 }
 
+bool TryStatement(DuckDbConnection& connection, const std::string& sql) {
+  try {
+    connection.Execute(sql);
+    return true;
+  } catch (const DuckDbError& error) {
+    if (error.GetKind() != DuckDbErrorKind::kStatement) throw;
+    return false;
+  }
+}
+
+std::string FormatRows(DuckDbConnection& connection, const std::string& sql, const std::string& file_sql) {
+  const auto format_query = [](const std::string& text) {
+    return fmt::format("FROM query({})", QuoteString(text));
+  };
+  const std::string rows = SubstituteDefinedAggregates(connection, sql);
+  const bool is_native = sql != file_sql && rows == format_query(sql) &&
+                         TryStatement(connection, "DESCRIBE " + format_query(file_sql));
+  return is_native ? format_query(file_sql) : rows;
+}
+
 // As in a released answer, a value of TypeKind::kOther is text, and the column names are distinct.
-RowSet ComputeAnswer(DuckDbConnection& connection, const std::string& sql) {
+RowSet ComputeAnswer(DuckDbConnection& connection, const std::string& sql, const std::string& file_sql) {
   std::vector<std::string> outputs;
   for (const SqlRow& column :
        connection.QueryRows(fmt::format("DESCRIBE FROM query({})", QuoteString(sql))).rows) {
@@ -48,7 +68,7 @@ RowSet ComputeAnswer(DuckDbConnection& connection, const std::string& sql) {
                                   QuoteIdentifier(std::get<std::string>(column[0]))));
   }
   return connection.QueryRows(
-      fmt::format("SELECT {} {}", fmt::join(outputs, ", "), SubstituteDefinedAggregates(connection, sql)));
+      fmt::format("SELECT {} {}", fmt::join(outputs, ", "), FormatRows(connection, sql, file_sql)));
 }
 
 }  // namespace
@@ -74,10 +94,19 @@ PooledDatabase::PooledDatabase(const Federation& federation, const std::filesyst
                                  std::max(1U, std::thread::hardware_concurrency())));
 }
 
-RowSet PooledDatabase::RunQuery(const std::string& sql) {
+void PooledDatabase::CreateDefinitions(Definitions definitions) {
+  // A definition binds only after those that it uses.
+  const auto create_definition = [&](const auto& entry) {
+    return TryStatement(database_.GetConnection(), entry.second);
+  };
+  while (std::erase_if(definitions, create_definition) > 0) {
+  }
+}
+
+RowSet PooledDatabase::RunQuery(const std::string& sql, const std::string& file_sql) {
   if (sql.find('\0') != std::string::npos) throw UserError("the text has a NUL byte; save the file as UTF-8");
   try {
-    return ComputeAnswer(database_.GetConnection(), sql);
+    return ComputeAnswer(database_.GetConnection(), sql, file_sql);
   } catch (const DuckDbError& error) {
     using enum DuckDbErrorKind;
     if (error.GetKind() != kData && error.GetKind() != kStatement && error.GetKind() != kLimitExceeded) throw;

@@ -7,6 +7,7 @@
 
 #include "catalog/federation.h"
 #include "local/task_database.h"
+#include "server/sql/views/definition.h"
 
 namespace tercet::reference {
 
@@ -19,7 +20,12 @@ class PooledDatabase {
 
   // The answer of one SELECT statement, which cannot access files. Throws UserError if the statement or the
   // data is at fault.
-  RowSet RunQuery(const std::string& sql);
+  // `sql` is the expansion of `file_sql`. DuckDB evaluates `file_sql` itself with its own views and macros,
+  // unless it cannot bind it, or a sum of DOUBLEs or a moment needs the expanded text for its defined
+  // meaning.
+  RowSet RunQuery(const std::string& sql, const std::string& file_sql);
+  // Skips those that DuckDB rejects, such as a macro on answer tables.
+  void CreateDefinitions(Definitions definitions);
 
  private:
   TaskDatabase database_;

@@ -51,10 +51,13 @@ void RunReference(const ReferenceOptions& options) {
       throw UserError(fmt::format("two queries are named {}; rename one file", query.name));
   }
   reference::PooledDatabase database(federation, options.data_directory, options.optimizes_joins);
+  database.CreateDefinitions(options.files.LoadDefinitions());
+  const std::map<std::string, std::string> file_texts = options.files.ReadFileTexts();
   size_t failure_count = 0;
   for (const QueryText& query : queries) {
     try {
-      answers[query.name + ".csv"] = FormatAnswer(database.RunQuery(query.sql), AnswerFormat::kCsv);
+      answers[query.name + ".csv"] =
+          FormatAnswer(database.RunQuery(query.sql, file_texts.at(query.name)), AnswerFormat::kCsv);
     } catch (const UserError& error) {
       std::cerr << EscapeControlCharacters(fmt::format("{} failed: {}", query.name, error.what())) << '\n';
       ++failure_count;

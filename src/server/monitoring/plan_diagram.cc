@@ -63,7 +63,10 @@ class DiagramBuilder {
                    FormatBytes(description.task_bytes * description.partition_count)},
                   inputs);
     }
-    AddNode("answer", "Answer", {"opened at " + plan_.recipient},
+    AddNode("answer", query.feedback ? "Feedback" : "Answer",
+            query.feedback
+                ? std::vector<std::string>{"each owner opens its part", "no row at " + plan_.recipient}
+                : std::vector{"opened at " + plan_.recipient},
             {stage_nodes.at(plan_.program.outputs[query.output].stage)});
     return std::move(nodes_);
   }

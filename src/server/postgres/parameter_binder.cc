@@ -54,15 +54,6 @@ bool IsValidPlan(const json& plan) {
          std::ranges::none_of(ListExpressions(plan, "BOUND_CAST"), reads_date_as_number);
 }
 
-// An implicit cast has no location, or that of its operand.
-bool IsExplicitCast(const json& cast, const std::string& sql) {
-  const auto location = cast.value("query_location", sql.size());
-  if (location >= sql.size() || location == cast.at("child").value("query_location", sql.size()))
-    return false;
-  const std::string text = ConvertToLowerCase(sql.substr(location, sql.find('(', location) - location));
-  return text.starts_with("::") || text == "cast" || text == "try_cast";
-}
-
 // The implicit casts from or to text, other than those of literals and of the arguments of `||` or `concat`.
 size_t CountTextConversions(const json& plan, const std::string& sql) {
   const auto count_texts = [](const json& expression) {

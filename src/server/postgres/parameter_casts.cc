@@ -6,8 +6,11 @@
 #include <span>
 
 #include "plan/public_database.h"
+#include "server/postgres/error.h"
+#include "server/postgres/parameter_syntax.h"
 #include "server/postgres/parameters.h"
 #include "server/sql/template_meaning.h"
+#include "server/sql/template_parser.h"
 
 namespace tercet::postgres {
 namespace {
@@ -28,6 +31,26 @@ std::vector<std::string> ListCastTypes(TypeOid declared_type, const std::string&
   if (point_offset == std::string::npos) return {"HUGEINT", "BIGINT"};
   if (literal.find_last_not_of(')') - literal.find_first_not_of("(-") >= kMinWidePrecision) return {};
   return {fmt::format("DECIMAL({},{})", kMinWidePrecision, literal.find_last_not_of(')') - point_offset)};
+}
+
+// Without its sign, parentheses and cast.
+std::string GetMagnitude(const std::string& literal) {
+  const size_t begin = std::min(literal.find_first_not_of("(-"), literal.size());
+  return literal.substr(begin, literal.find_first_of("):", begin) - begin);
+}
+
+bool HasFraction(const std::string& literal) {
+  const std::string magnitude = GetMagnitude(literal);
+  return magnitude.find_first_not_of("0123456789.") == std::string::npos &&
+         CountFractionDigits(magnitude) > 0;
+}
+
+// std::nullopt unless `expression` is a DECIMAL.
+std::optional<size_t> FindScale(const json& expression) {
+  const json type =
+      expression.value("return_type", expression.value(json::json_pointer("/value/type"), json()));
+  if (!type.is_object() || type.at("id") != "DECIMAL") return std::nullopt;
+  return type.at("type_info").value("scale", size_t{0});
 }
 
 struct ParameterCast {
@@ -61,6 +84,25 @@ class CastSearch {
     plan_ = std::move(plan);
   }
 
+  // A parameter that the binder rounds, as it does if a common type would exceed 38 digits.
+  std::optional<size_t> FindRoundedParameter() const {
+    const std::string sql = BindParameters(sql_, literals_);
+    for (const json* cast : ListNodes(plan_, "expression_class", "BOUND_CAST")) {
+      const std::optional<size_t> scale = FindScale(*cast);
+      const json* operand = &cast->at("child");
+      if (!scale || FindScale(*operand) <= scale || IsExplicitCast(*cast, sql)) continue;
+      while (operand->at("expression_class") == "BOUND_CAST") operand = &operand->at("child");
+      const size_t location = std::min(operand->value("query_location", sql.size()), sql.size());
+      if (operand->at("expression_class") != "BOUND_CONSTANT") continue;
+      const size_t begin = std::min(sql.find_first_not_of("(-", location), sql.size());
+      const std::string magnitude = sql.substr(begin, sql.find_first_not_of("0123456789.", begin) - begin);
+      const auto literal = std::ranges::find(literals_, magnitude, GetMagnitude);
+      if (literal != literals_.end() && CountFractionDigits(magnitude) > *scale)
+        return literal - literals_.begin();
+    }
+    return std::nullopt;
+  }
+
   const std::vector<std::string>& GetLiterals() const { return literals_; }
 
  private:
@@ -76,6 +118,7 @@ class CastSearch {
   size_t binding_count_ = 0;
 };
 
+// The literals, or the index of a parameter that would be rounded.
 json AddRequestedCasts(const json& request) {
   PublicDatabase database(DecodeBindingCatalog(request.at("tables")));
   const auto literals = request.at("literals").get<std::vector<std::string>>();
@@ -87,7 +130,10 @@ json AddRequestedCasts(const json& request) {
       if (rank < cast_types[index].size() && search.GetLiterals()[index] == literals[index])
         casts.push_back({index, cast_types[index][rank]});
     }
-    if (casts.empty()) return search.GetLiterals();
+    if (casts.empty()) {
+      const std::optional<size_t> index = search.FindRoundedParameter();
+      return index ? json(*index) : json(search.GetLiterals());
+    }
     search.TryCasts(casts);
   }
 }
@@ -101,15 +147,23 @@ std::vector<std::string> AddWideningCasts(const BindingInput& input,
                                           const std::vector<std::string>& literals) {
   std::vector<std::vector<std::string>> cast_types;
   std::ranges::transform(declared_types, literals, std::back_inserter(cast_types), ListCastTypes);
-  if (std::ranges::all_of(cast_types, std::ranges::empty)) return literals;
+  if (std::ranges::all_of(cast_types, std::ranges::empty) && std::ranges::none_of(literals, HasFraction))
+    return literals;
+  json response;
   try {
-    return CallIsolated(
+    response = CallIsolated(
         kAddWideningCasts,
         {{"tables", input.tables}, {"sql", input.sql}, {"cast_types", cast_types}, {"literals", literals}},
         input.SelectLimits());
   } catch (const UserError&) {
     return literals;  // the compilation of the statement reports it
   }
+  if (!response.is_number()) return response;
+  throw PostgresError(
+      sqlstate::kIndeterminateDatatype,
+      fmt::format("parameter ${0} would be rounded to the scale of a DECIMAL of 38 digits; write "
+                  "${0}::FLOAT8, or cast the other operand to a narrower DECIMAL",
+                  response.get<size_t>() + 1));
 }
 
 }  // namespace tercet::postgres

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/ascii.h"
+
 namespace tercet::postgres {
 namespace {
 
@@ -80,6 +82,15 @@ std::vector<const json*> ListNodes(const json& tree, const char* key, const char
     }
   }
   return nodes;
+}
+
+// An implicit cast has no location, or that of its operand.
+bool IsExplicitCast(const json& cast, const std::string& sql) {
+  const auto location = cast.value("query_location", sql.size());
+  if (location >= sql.size() || location == cast.at("child").value("query_location", sql.size()))
+    return false;
+  const std::string text = ConvertToLowerCase(sql.substr(location, sql.find('(', location) - location));
+  return text.starts_with("::") || text == "cast" || text == "try_cast";
 }
 
 size_t GetParameterIndex(const json& parameter) {

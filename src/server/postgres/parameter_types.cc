@@ -183,11 +183,17 @@ void CheckDefaultScaleLiterals(const std::string& sql) {
 }
 
 TypeOid SelectTransferType(const ParameterType& type) {
+  if (type.is_cast) return type.oid;
   if (type.oid == kInt2 || type.oid == kInt4 || type.oid == kInt8) return kNumeric;
-  return type.oid == kDate && !type.is_cast ? kTimestamp : type.oid;
+  return type.oid == kDate ? kTimestamp : type.oid;
 }
 
 std::string FormatTransferredParameter(size_t index, const ParameterType& type, std::string_view value) {
+  // The bytes of a small BIGINT are also those of a zero with decimal digits.
+  if (type.oid != kDate && value.size() == sizeof(int64_t) &&
+      value.find_first_not_of('\0') != std::string_view::npos)
+    throw MakeCastError(index, "was described as a numeric, but can be a binary BIGINT", "BIGINT",
+                        "DECIMAL(18,6)");
   std::string text =
       FormatTypedParameter(index, {SelectTransferType(type), /*is_certain=*/true}, /*is_binary=*/true, value);
   if (type.oid == kDate) {

@@ -435,21 +435,35 @@ RowDescription Session::SendDescription(const std::optional<RowSet>& rows,
 }
 
 void Session::SendResult(Portal& portal, size_t max_row_count) {
-  const StatementResult& result = *portal.result;
+  StatementResult& result = *portal.result;
   size_t row_count = 0;
   if (result.rows) {
     const std::vector<ResultColumn> columns =
         MakeColumns(*result.rows, portal.binary_flags, portal.description);
     for (SqlRow row; portal.next_row_offset < result.rows->bytes.size(); ++row_count) {
-      if (max_row_count > 0 && row_count == max_row_count) return stream_.SendMessage('s');
+      if (max_row_count > 0 && row_count == max_row_count) return SuspendPortal(portal);
       Check(result.rows->ReadRow(portal.next_row_offset, row), "a result has rows but no columns");
       stream_.SendMessage('D', EncodeDataRow(columns, row));
     }
+    result.rows->bytes = std::vector<uint8_t>();
+    portal.reservation.reset();
   }
   std::string body;
   AppendTerminatedString(
       body, result.command_tag == "SELECT" ? fmt::format("SELECT {}", row_count) : result.command_tag);
   stream_.SendMessage('C', body);
+}
+
+void Session::SuspendPortal(Portal& portal) {
+  try {
+    if (!portal.reservation)
+      portal.reservation = result_memory_.ReserveBytes(portal.result->rows->bytes.size());
+  } catch (const PostgresError&) {
+    // A further Execute must fail, and not end the result early.
+    std::erase_if(portals_, [&](const auto& entry) { return &entry.second == &portal; });
+    throw;
+  }
+  stream_.SendMessage('s');
 }
 
 StatementResult Session::RunStatement(const BoundStatement& bound) {

@@ -11,6 +11,7 @@
 #include "server/postgres/executor.h"
 #include "server/postgres/messages.h"
 #include "server/postgres/result_encoding.h"
+#include "server/postgres/result_memory.h"
 #include "server/postgres/row_description.h"
 #include "server/sql/sql_tokens.h"
 
@@ -23,7 +24,8 @@ inline constexpr size_t kMaxPortalCount = 16;
 // acknowledged and have no effect, except that portals last until their end.
 class Session {
  public:
-  Session(MessageStream& stream, Executor& executor) : stream_(stream), executor_(executor) {}
+  Session(MessageStream& stream, Executor& executor, ResultMemory& result_memory = GetProcessResultMemory())
+      : stream_(stream), executor_(executor), result_memory_(result_memory) {}
 
   // Returns at a Terminate message. Throws ConnectionClosed, or PostgresError if the framing is invalid.
   void ServeMessages();
@@ -50,7 +52,8 @@ class Session {
     bool has_name_parameter = false;            // see ListColumnNameParameters
     std::string scale_probe_sql;                // see FormatScaleProbe
     std::optional<StatementResult> result;
-    size_t next_row_offset = 0;  // in PackedRows::bytes
+    size_t next_row_offset = 0;         // in PackedRows::bytes
+    std::shared_ptr<void> reservation;  // of the result, while it has unsent rows
   };
 
   void HandleMessage(char type, FieldReader reader);
@@ -83,6 +86,8 @@ class Session {
                                  const std::string& scale_probe_sql, std::string schema_hash);
   // `max_row_count` 0 sends all remaining rows.
   void SendResult(Portal& portal, size_t max_row_count);
+  // Keeps the unsent rows, or closes `portal` and throws.
+  void SuspendPortal(Portal& portal);
   StatementResult RunStatement(const BoundStatement& bound);
   // Runs a statement about transactions or prepared statements, and returns its command tag.
   std::string RunSessionStatement(std::span<const SqlToken> tokens);
@@ -91,6 +96,7 @@ class Session {
 
   MessageStream& stream_;
   Executor& executor_;
+  ResultMemory& result_memory_;
   std::map<std::string, PreparedStatement> statements_;
   std::map<std::string, Portal> portals_;
   bool is_in_transaction_ = false;

@@ -55,6 +55,17 @@ def case_party_is_replaced(federation: Federation) -> None:
         check_rows(run.result(), [["70"]])
 
 
+def case_party_without_table_is_replaced(federation: Federation) -> None:
+    """A recipient that is no party gets its answer while the replaced party stays down."""
+    path = federation.directory / federation.write_policy(SCHEMA, TABLES, "abcde")
+    policy = path.read_text().replace('recipients = ["a"]', 'recipients = ["e"]')
+    path.write_text('standby_party = "d"\nreplacement_timeout_seconds = 25\n' + policy)
+    options = f"--federation {path.name} --workers 1 --threads 2 --memory-mib 1024".split()
+    check_success(federation.run_command("dev", "up", *options), "`dev up`")
+    arguments = [prepare_outage(federation, "c"), *OPTIONS, "--deadline=8h", "--format=csv"]
+    check_rows(federation.run_command("run", *arguments, organization="e", timeout_seconds=100), [["70"]])
+
+
 def case_deadline_passes(federation: Federation) -> None:
     """At the deadline, the command reports the outage."""
     federation.start_nodes(SCHEMA, TABLES)

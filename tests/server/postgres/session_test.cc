@@ -63,11 +63,11 @@ struct Transcript {
   size_t execution_count = 0;
 };
 
-Transcript RunSession(const std::string& input) {
+Transcript RunSession(const std::string& input, ResultMemory& result_memory = GetProcessResultMemory()) {
   MemoryStream bytes(input);
   MessageStream stream(bytes);
   CountingExecutor executor;
-  Session(stream, executor).ServeMessages();
+  Session(stream, executor, result_memory).ServeMessages();
   stream.Flush();
   Transcript transcript{.execution_count = executor.execution_count};
   MemoryStream output(bytes.output);
@@ -126,6 +126,17 @@ TEST(SessionTest, APortalOutlivesSyncOnlyInATransaction) {
       kParse + kBind + kExecuteTwoRows + kSync + kExecuteTwoRows + kSync + kTerminate;
   EXPECT_EQ(RunSession(messages).types, "12DDsZEZ");
   EXPECT_EQ(RunSession(EncodeQuery("BEGIN") + messages).types, "CZ12DDsZDCZ");
+}
+
+TEST(SessionTest, OpenPortalsShareAMemoryLimit) {
+  const std::string suspension = EncodeQuery("BEGIN") + kParse + kBind + kExecuteTwoRows + kSync;
+  const std::string input = suspension + kExecuteTwoRows + kSync + kTerminate;
+  ResultMemory memory(100);
+  std::shared_ptr<void> other_portal = memory.ReserveBytes(90);
+  EXPECT_EQ(RunSession(input, memory).types, "CZ12DDEZEZ");
+  other_portal.reset();
+  EXPECT_EQ(RunSession(input, memory).types, "CZ12DDsZDCZ");
+  EXPECT_NO_THROW(memory.ReserveBytes(100));
 }
 
 TEST(SessionTest, AnErrorSkipsMessagesUntilSync) {

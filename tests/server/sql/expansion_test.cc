@@ -75,6 +75,8 @@ CREATE MACRO is_not_among(a, value) AS a NOT IN (value);
 CREATE MACRO no_currency() AS (SELECT l.currency FROM loans l WHERE l.id > 99);
 CREATE MACRO is_large(a) AS a > 30 AND a < 70;
 CREATE MACRO is_zero(a) AS a = 0;
+CREATE MACRO differs(a, b) AS a IS DISTINCT FROM b;
+CREATE MACRO grouped(a, b) AS TABLE SELECT count(*) FROM loans GROUP BY ROLLUP (id > a, id > b) ORDER BY 1;
 CREATE MACRO minus(a) AS -a;
 CREATE MACRO costs(rate) AS TABLE SELECT t.from, rate * 2 AS order, rate AS cost FROM (SELECT currency AS from, rate FROM rates) t;
 CREATE MACRO before(bound) AS TABLE FROM loans WHERE opened < bound;
@@ -104,6 +106,8 @@ CREATE VIEW top AS SELECT id, -id AS negated FROM loans ORDER BY two(), id LIMIT
            "SELECT sum(cost) FROM costs(5)",
            "SELECT count(*) FROM before(bound => current_date + INTERVAL (20) YEAR)",
            "FROM sorted(1)",
+           "SELECT minus(0.1234567890123456789), count(*) FROM loans WHERE NOT differs(currency, 1)",
+           "FROM grouped(3, 3)",
            "FROM top ORDER BY id",
        }) {
     const std::string expanded = ExpandSql(sql, statements);
@@ -114,6 +118,7 @@ CREATE VIEW top AS SELECT id, -id AS negated FROM loans ORDER BY two(), id LIMIT
 TEST(ExpansionTest, RefusesATextThatDuckDbReadsDifferently) {
   for (const auto& [statements, sql] : std::map<std::string, std::string>{
            {"CREATE MACRO m(x) AS list_transform([1], x -> x + 1)", "SELECT m(id) FROM loans"},
+           {"CREATE MACRO two() AS 2", "SELECT two(), count(*) FROM loans GROUP BY ROLLUP (two())"},
            {"CREATE MACRO ifnull(x, y) AS y", "SELECT ifnull(1, 2)"},
            {"CREATE MACRO pair(x, y) AS (x, y)", "SELECT count(*) FROM loans GROUP BY pair(id, amount)"},
        }) {

@@ -195,6 +195,7 @@ std::vector<BatchQuery> MakeBatchQueries(const BatchRequest& request) {
       if (!IsValidUtf8(text.sql)) throw UserError("the SQL text is not UTF-8; convert the file");
       CheckWordBoundaries(text.sql);
       const std::optional<QueryTemplate> query_template = ParseTemplate(text.sql);
+      CheckQuotedSpaces(query_template ? query_template->BindArguments(arguments) : text.sql);
       if (!query_template) continue;
       query.arguments = query_template->SelectArguments(arguments);
       query.sql = query_template->BindArguments(arguments);
@@ -265,22 +266,32 @@ BatchRecord MakeBatchRecord(const CoordinatorContext& context, const BatchReques
 }
 
 // A refused query makes no owner late. Some refusals are known only after the decision on late owners, which
-// is therefore repeated for the other queries.
+// is therefore repeated without the refused queries that lack a delivery. It may have caused the other
+// refusals.
 BatchRecord DecideBatch(const CoordinatorContext& context, LateOwnerService& late_owners,
                         const BatchRequest& request) {
   std::vector<BatchQuery> queries = MakeBatchQueries(request);
-  for (LateOwnerDecision decision = late_owners.DecideInputs(request);;) {
+  for (BatchRequest deciding_request = request;;) {
+    const LateOwnerDecision decision = late_owners.DecideInputs(deciding_request);
     BatchRecord batch = MakeBatchRecord(context, request, queries, decision);
-    const BatchRequest accepted_request = RemoveRefusedQueries(request, batch.queries);
-    if (decision == LateOwnerDecision() || accepted_request.queries.empty() ||
-        accepted_request.queries.size() == RemoveRefusedQueries(request, queries).queries.size())
-      return batch;
-    const LateOwnerDecision previous_decision =
-        std::exchange(decision, late_owners.DecideInputs(accepted_request));
-    if (decision == previous_decision) return batch;
+    if (decision == LateOwnerDecision()) return batch;
+    const std::vector<MissingDelivery> deliveries = ListMissingDeliveries(
+        context, request.business_date, SelectBatchVersions(context, request), request.absent_owners);
+    bool has_new_refusal = false;
     for (size_t index = 0; index < queries.size(); ++index) {
-      if (batch.queries[index].refusal) queries[index] = batch.queries[index];
+      const BatchQuery& query = batch.queries[index];
+      const auto is_read = [&](const MissingDelivery& delivery) {
+        return std::ranges::count(query.tables, delivery.table) > 0;
+      };
+      // A query that does not compile lists no tables.
+      if (!query.refusal || queries[index].refusal ||
+          (!query.tables.empty() && std::ranges::none_of(deliveries, is_read)))
+        continue;
+      queries[index] = query;
+      has_new_refusal = true;
     }
+    deciding_request = RemoveRefusedQueries(request, queries);
+    if (!has_new_refusal || deciding_request.queries.empty()) return batch;
   }
 }
 

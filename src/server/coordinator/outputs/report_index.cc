@@ -33,7 +33,8 @@ DatedAnswer MakeDatedAnswer(const BatchStatus& status, const BatchQuery& query) 
                      .arguments = query.arguments,
                      .batch_id = status.batch_id,
                      .exact_batch_id = status.GetExactId(),
-                     .absent_owners = query.absent_owners};
+                     .absent_owners = query.absent_owners,
+                     .template_id = query.template_id};
   std::erase_if(answer.arguments, [&](const auto& argument) {
     return argument.first == "as_of" && argument.second == status.business_date;
   });

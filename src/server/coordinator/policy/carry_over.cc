@@ -86,6 +86,15 @@ bool KeepsEveryApproval(const Federation& before, const Federation& after) {
   return KeepsApproval(before, after, columns);
 }
 
+// Whether `owner` becomes an owner of an existing table that does not set allow_row_level_release.
+bool JoinsHiddenTable(const Federation& before, const Federation& after, const std::string& owner) {
+  return std::ranges::any_of(after.tables, [&](const auto& entry) {
+    const auto& [name, table] = entry;
+    return !table.allow_row_level_release && std::ranges::count(table.owners, owner) > 0 &&
+           before.tables.contains(name) && std::ranges::count(before.tables.at(name).owners, owner) == 0;
+  });
+}
+
 class CarryOverJudge {
  public:
   explicit CarryOverJudge(const CoordinatorContext& context) : context_(context) {}
@@ -108,6 +117,10 @@ class CarryOverJudge {
   std::optional<bool> JudgeApproval(const Approval& approval) {
     PolicyBinder* before = FindPolicy(approval.policy_hash);
     if (before == nullptr) return std::nullopt;
+    // Such an approval leaves the recipient's inputs free.
+    if (!approval.query.reads_hidden_rows &&
+        JoinsHiddenTable(before->GetFederation(), context_.federation, approval.owner))
+      return false;
     if (KeepsEveryApproval(before->GetFederation(), context_.federation)) return true;
     if (!KeepsApproval(before->GetFederation(), context_.federation, {})) return false;
     const std::string& sql = FindText(approval);
@@ -199,7 +212,10 @@ std::set<size_t> ListUnaffectedQueries(const CoordinatorContext& context, const 
   if (!earlier_policy) return {};
   // A rerun publishes no size, and its query has passed the earlier row-level check.
   earlier_policy->size_disclosure = context.federation.size_disclosure;
-  for (auto& [name, table] : earlier_policy->tables) table.allow_row_level_release = true;
+  for (auto& [name, table] : earlier_policy->tables) {
+    if (context.federation.tables.contains(name))
+      table.allow_row_level_release = context.federation.tables.at(name).allow_row_level_release;
+  }
   PolicyBinder before(std::move(*earlier_policy));
   PolicyBinder after(context.federation);
   std::erase_if(queries, [&](size_t query) {

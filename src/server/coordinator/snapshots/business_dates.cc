@@ -41,16 +41,19 @@ std::map<std::string, std::vector<std::string>> GroupMissingInputsByTable(const 
   return missing_by_table;
 }
 
-// Whether each owner of `tables` that `request` does not leave out has an unexpired approval of `sql_hash`.
+// Whether each owner of `tables` that `request` does not leave out has an unexpired approval of `query` and
+// its arguments.
 bool HasAllApprovals(const CoordinatorContext& context, const BatchRequest& request,
-                     const std::string& recipient, const std::string& sql_hash,
+                     const std::string& recipient, const BatchQuery& query,
                      const std::set<std::string>& tables) {
   return context.log.ReadState([&](const LogState& state) {
     const auto has_approved = [&](const std::string& owner) {
-      const Approval* approval =
-          state.GetApprovals().FindApproval(owner, sql_hash, recipient, context.federation.policy_hash);
-      return request.absent_owners.contains(owner) ||
-             (approval != nullptr && !approval->IsExpiredAt(std::time(nullptr)));
+      const Approval* approval = state.GetApprovals().FindApproval(owner, ComputeApprovalHash(query),
+                                                                   recipient, context.federation.policy_hash);
+      if (request.absent_owners.contains(owner)) return true;
+      if (approval == nullptr || approval->IsExpiredAt(std::time(nullptr))) return false;
+      const std::optional<QueryTemplate>& query_template = approval->query.query_template;
+      return !query_template || !CatchRefusal([&] { query_template->SelectArguments(query.arguments); });
     };
     return std::ranges::all_of(tables, [&](const std::string& name) {
       const TableDefinition& table = context.federation.tables.at(name);
@@ -106,14 +109,14 @@ DecidingQueries SelectDecidingQueries(const CoordinatorContext& context, const B
         CatchRefusal([&] {
           if (const std::optional<QueryTemplate> query_template = ParseTemplate(query.sql)) {
             query.template_id = query_template->ComputeId();
-            query_template->SelectArguments(arguments);
+            query.arguments = query_template->SelectArguments(arguments);
           }
         }).has_value();
     const std::string hash = ComputeApprovalHash(query);
     const std::set<std::string> tables =
         ListRequestedTables(context.federation, {request.queries[index]}, arguments);
     const bool is_approved =
-        !is_refused && !tables.empty() && HasAllApprovals(context, request, recipient, hash, tables);
+        !is_refused && !tables.empty() && HasAllApprovals(context, request, recipient, query, tables);
     const std::scoped_lock lock(mutex);
     const auto add_to = [&](DecidingQueries& queries) {
       queries.tables.insert(tables.begin(), tables.end());

@@ -14,7 +14,7 @@
 namespace tercet {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatedAnswer, business_date, arguments, batch_id, absent_owners,
-                                   stale_owners)
+                                   stale_owners, template_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReleasedReport, name, number, answers, columns, latest_answer)
 
 namespace postgres {
@@ -30,6 +30,7 @@ constexpr uint64_t kMemoryLimitBytes = uint64_t{1} << 30;
 constexpr IsolationLimits kLimits{.cpu_time = std::chrono::seconds(60), .resident_mib = 2048};
 constexpr IsolationLimits kPlanningLimits{.cpu_time = std::chrono::seconds(5), .resident_mib = 512};
 constexpr size_t kMaxResultValueCount = 10'000'000;
+constexpr size_t kMaxResultTextMib = 256;
 
 std::string QueryText(DuckDbConnection& connection, std::string_view function, const std::string& argument) {
   const RowSet rows =
@@ -135,11 +136,16 @@ json RunRequestedQuery(const json& request) {
   const std::string select = fmt::format("FROM query({})", QuoteString(query.sql));
   const size_t max_row_count = kMaxResultValueCount / connection.QueryRows("DESCRIBE " + select).rows.size();
   RowSet rows = connection.QueryRows(fmt::format("{} LIMIT {}", select, max_row_count + 1));
-  if (rows.rows.size() <= max_row_count) return rows;
-  throw PostgresError(
-      sqlstate::kLimitExceeded,
-      fmt::format("a query on answer tables returns at most {} values; select fewer rows or columns",
-                  kMaxResultValueCount));
+  size_t byte_count = 0;
+  for (const SqlRow& row : rows.rows) {
+    for (const SqlValue& value : row)
+      byte_count += std::holds_alternative<std::string>(value) ? std::get<std::string>(value).size() : 0;
+  }
+  if (rows.rows.size() <= max_row_count && byte_count <= kMaxResultTextMib << 20) return rows;
+  throw PostgresError(sqlstate::kLimitExceeded,
+                      fmt::format("a query on answer tables returns at most {} values and {} MiB of text; "
+                                  "select fewer rows or columns",
+                                  kMaxResultValueCount, kMaxResultTextMib));
 }
 
 // An exception of a child loses its SQLSTATE, so the response carries it.

@@ -1,58 +1,56 @@
 #include "server/postgres/answer_tables/column_matching.h"
 
 #include <algorithm>
-#include <set>
 #include <utility>
 
 #include "common/ascii.h"
-#include "server/sql/sql_tokens.h"
+#include "common/duckdb.h"
 
 namespace tercet::postgres {
 namespace {
 
-using TextPairs = std::set<std::pair<std::string, std::string>>;
+// For each parameter of two templates: how its two arguments start in the name of an expression.
+using ArgumentPairs = std::vector<std::pair<std::string, std::string>>;
 
-// By parameter: the tokens of its value, which may be followed by a type.
-std::map<std::string, std::vector<std::string>> ListArgumentTexts(const DatedAnswer& answer) {
-  QueryArguments arguments = answer.arguments;
-  arguments.emplace("as_of", answer.business_date);
-  std::map<std::string, std::vector<std::string>> texts;
-  for (const auto& [name, argument] : arguments)
-    texts[name] = {argument, argument.substr(0, argument.rfind("::"))};
-  return texts;
-}
-
-// The values that one parameter has in `left` and in `right`.
-TextPairs PairArguments(const DatedAnswer& left, const DatedAnswer& right) {
-  auto right_texts = ListArgumentTexts(right);
-  TextPairs pairs;
-  for (const auto& [name, left_texts] : ListArgumentTexts(left)) {
-    for (const std::string& left_text : left_texts) {
-      for (const std::string& right_text : right_texts[name]) pairs.emplace(left_text, right_text);
-    }
+ArgumentPairs PairArguments(const DatedAnswer& left, const DatedAnswer& right) {
+  if (left.template_id.empty() || right.template_id.empty()) return {};
+  const auto list_arguments = [](const DatedAnswer& answer) {
+    QueryArguments arguments = answer.arguments;
+    arguments.emplace("as_of", answer.business_date);
+    return arguments;
+  };
+  const auto format_start = [](const std::string& value) { return "CAST(" + QuoteString(value); };
+  const auto remove_type = [](const std::string& argument) {
+    return argument.substr(0, argument.rfind("::"));
+  };
+  const QueryArguments right_arguments = list_arguments(right);
+  ArgumentPairs pairs;
+  for (const auto& [name, argument] : list_arguments(left)) {
+    const auto other = right_arguments.find(name);
+    if (other == right_arguments.end()) continue;
+    pairs.emplace_back(format_start(argument), format_start(other->second));
+    pairs.emplace_back(format_start(remove_type(argument)), format_start(remove_type(other->second)));
   }
   return pairs;
 }
 
 // Without the suffix, such as `_1`, that makes the names of equal expressions distinct.
-std::vector<SqlToken> TokenizeName(std::string_view name) {
+std::string_view RemoveSuffix(std::string_view name) {
   const size_t end = name.find_last_not_of("0123456789");
   const bool has_suffix = end != std::string_view::npos && end > 0 && name.substr(end - 1, 2) == ")_";
-  return TokenizeSql(has_suffix ? name.substr(0, end) : name);
+  return has_suffix ? name.substr(0, end) : name;
 }
 
-// A bound argument is `CAST('VALUE' AS TYPE)`.
-bool DifferOnlyInArguments(const std::string& left_name, const std::string& right_name,
-                           const TextPairs& arguments) {
-  const std::vector<SqlToken> left = TokenizeName(left_name);
-  const std::vector<SqlToken> right = TokenizeName(right_name);
-  if (left.size() != right.size()) return false;
-  for (size_t index = 0; index < left.size(); ++index) {
-    const bool is_argument = index >= 2 && left[index - 2].Matches("cast") &&
-                             arguments.contains({left[index].GetValue(), right[index].GetValue()});
-    if (!is_argument && left[index].text != right[index].text) return false;
+bool DifferOnlyInArguments(std::string_view left, std::string_view right, const ArgumentPairs& arguments) {
+  while (!left.empty() && !right.empty()) {
+    const auto argument = std::ranges::find_if(arguments, [&](const auto& pair) {
+      return left.starts_with(pair.first) && right.starts_with(pair.second);
+    });
+    if (argument == arguments.end() && left[0] != right[0]) return false;
+    left.remove_prefix(argument == arguments.end() ? 1 : argument->first.size());
+    right.remove_prefix(argument == arguments.end() ? 1 : argument->second.size());
   }
-  return true;
+  return left == right;
 }
 
 }  // namespace
@@ -64,19 +62,23 @@ std::optional<size_t> FindColumn(const std::vector<std::string>& names, const st
 
 std::vector<std::optional<size_t>> MatchColumns(const ReleasedReport& report, const DatedAnswer& answer,
                                                 const std::vector<std::string>& names) {
-  const TextPairs arguments = PairArguments(report.answers.at(report.latest_answer), answer);
+  const DatedAnswer& latest = report.answers.at(report.latest_answer);
+  const ArgumentPairs arguments = PairArguments(latest, answer);
   std::vector<std::optional<size_t>> sources;
   for (const std::string& name : report.columns.column_names) {
+    const size_t column = sources.size();
+    std::optional<size_t>& source = sources.emplace_back(FindColumn(names, name));
+    // Within one text, the position decides: a constant of another column can equal an argument.
+    const bool has_same_text = latest.template_id == answer.template_id && column < names.size();
+    if (has_same_text && name.find("CAST('") != std::string::npos &&
+        DifferOnlyInArguments(RemoveSuffix(name), RemoveSuffix(names[column]), arguments) &&
+        !arguments.empty())
+      source = column;
     const auto is_continued = [&](const std::string& other) {
       return DifferOnlyInArguments(name, other, arguments);
     };
-    const size_t column = sources.size();
-    // A constant of another column can equal an argument, so the position decides first.
-    std::optional<size_t> source =
-        column < names.size() && is_continued(names[column]) ? column : FindColumn(names, name);
     if (!source && std::ranges::count_if(names, is_continued) == 1)
       source = std::ranges::find_if(names, is_continued) - names.begin();
-    sources.push_back(source);
   }
   return sources;
 }

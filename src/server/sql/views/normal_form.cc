@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <string>
 
 #include "common/ascii.h"
@@ -26,6 +27,8 @@ void ReplaceByOperand(Json& node) {
 void FoldNegation(Json& node) {
   static const std::map<Json, Json> kOpposites = {{"COMPARE_IN", "COMPARE_NOT_IN"},
                                                   {"COMPARE_EQUAL", "COMPARE_NOTEQUAL"},
+                                                  {"COMPARE_DISTINCT_FROM", "COMPARE_NOT_DISTINCT_FROM"},
+                                                  {"COMPARE_NOT_DISTINCT_FROM", "COMPARE_DISTINCT_FROM"},
                                                   {"COMPARE_NOTEQUAL", "COMPARE_EQUAL"},
                                                   {"COMPARE_LESSTHAN", "COMPARE_GREATERTHANOREQUALTO"},
                                                   {"COMPARE_GREATERTHANOREQUALTO", "COMPARE_LESSTHAN"},
@@ -41,6 +44,13 @@ void FoldSign(Json& node) {
   const Json& operand = node.at("children").at(0);
   if (!HasMember(operand, "class", "CONSTANT")) return;
   const Json number = operand.at("value").value("value", Json());
+  if (number.contains("upper")) {
+    const uint64_t lower = number.at("lower");
+    const int64_t upper = number.at("upper");
+    ReplaceByOperand(node);
+    node["value"]["value"] = {{"upper", lower == 0 ? -upper : ~upper}, {"lower", -lower}};
+    return;
+  }
   if (!number.is_number() || number == INT64_MIN) return;
   ReplaceByOperand(node);
   node["value"]["value"] =
@@ -86,6 +96,11 @@ void MarkExpressionTerms(Json& query) {
   if (query.contains("group_expressions")) {
     for (Json& term : query.at("group_expressions")) mark_term(term, /*is_group=*/true);
   }
+  // The outputs must then repeat such a key, to be NULL in the grouping sets that lack it.
+  const auto is_marked = [](const Json& term) { return term.contains("is_expression"); };
+  if (query.value("group_sets", Json()).size() > 1 &&
+      std::ranges::any_of(query.at("group_expressions"), is_marked))
+    reference::VisitNodes(query, [&](Json& node) { mark_term(node, /*is_group=*/true); });
   for (Json& modifier : query.at("modifiers")) {
     if (modifier.contains("orders")) {
       for (Json& order : modifier.at("orders")) mark_term(order.at("expression"), /*is_group=*/false);
@@ -94,6 +109,16 @@ void MarkExpressionTerms(Json& query) {
       for (Json& term : modifier.at("distinct_on_targets")) mark_term(term, /*is_group=*/false);
     }
   }
+}
+
+// The parser merges equal keys.
+void InlineGroupKeys(Json& query) {
+  for (Json& indexes : query.at("group_sets")) {
+    std::set<std::string> keys;
+    for (const size_t index : indexes) keys.insert(query.at("group_expressions").at(index).dump());
+    indexes = keys;
+  }
+  query.erase("group_expressions");
 }
 
 void NormalizeNode(Json& node) {
@@ -128,7 +153,10 @@ Json WrapExpression(Json expression, const Json& alias) {
 
 Json MakeNormalForm(Json query) {
   reference::VisitNodes(query, NormalizeNode);
-  reference::VisitNodes(query, [](Json& node) { node.erase(kWasWrapped); });
+  reference::VisitNodes(query, [](Json& node) {
+    node.erase(kWasWrapped);
+    if (node.contains("group_sets")) InlineGroupKeys(node);
+  });
   return query;
 }
 

@@ -9,7 +9,7 @@ from decimal import Decimal
 from psycopg import pq
 
 from clients import check_sql, describe_statement, execute_sql, get_first_value, open_connection
-from support import ALLOW_ROWS, Federation, check_condition, check_success
+from support import ALLOW_ROWS, Federation, check_condition, check_success, is_refusal
 
 DATES = [f"2027-01-{day:02}" for day in range(1, 13)]
 TIMESTAMP_OID = 1114
@@ -123,6 +123,35 @@ def case_template_column_without_alias(federation: Federation) -> None:
         )
 
 
+def case_similar_names_without_template(federation: Federation) -> None:
+    """Names that differ in a suffix, after a comment marker or in a date constant are different columns."""
+
+    def format_report(*days):
+        outputs = [
+            f"""sum(amount) + {day} AS "[0,30)_{day}", sum(amount) + {day} AS "due -- {day}",
+                sum(amount) FILTER (due <= DATE '{DATES[day - 1]}')"""
+            for day in days
+        ]
+        return f"SELECT {', '.join(outputs)} FROM loans"
+
+    with open_report(federation, format_report(1, 2)) as connection:
+        run_report(federation, format_report(2, 3), DATES[1])
+        sql = "SELECT #2, #3, #4, #5, #6, #7 FROM answers.report ORDER BY #1 LIMIT 1"
+        check_sql(connection, sql, None, [(452, 452, 10, None, None, None)])
+
+
+def case_binary_bigint_after_describe(federation: Federation) -> None:
+    """A binary BIGINT is read as one under its cast, and is never taken for the numeric 0."""
+    sql = "SELECT count(*) FROM answers.report WHERE amount >= $1"
+    with open_report(federation, "SELECT amount FROM loans") as connection:
+        for cast, expected_text in (("::BIGINT", "8"), ("", "can be a binary BIGINT")):
+            describe_statement(connection, b"", sql + cast)
+            text = get_first_value(connection.pgconn.exec_prepared(b"", [struct.pack("!q", 20)], [1]))
+            check_condition(
+                text == expected_text or (not cast and expected_text in text), expected_text, text
+            )
+
+
 def case_numeric_without_scale(federation: Federation) -> None:
     """No form of a cast to NUMERIC rounds a parameter silently."""
     with open_report(federation, "SELECT sum(amount) AS total FROM loans") as connection:
@@ -141,12 +170,31 @@ def case_numeric_without_scale(federation: Federation) -> None:
         check_sql(connection, sql, [Decimal("0.0004"), "2e-3"], [(Decimal("0.18"), Decimal("0.9"))])
 
 
+def case_parameter_beside_wide_sum(federation: Federation) -> None:
+    """A parameter is not rounded to the scale of a sum, whose type has no digit to spare."""
+    with open_report(federation, "SELECT (-amount)::DECIMAL(12,2) AS balance FROM loans") as connection:
+        for expression in (
+            "greatest(sum(balance), %s)",
+            "CASE WHEN sum(balance) < 0 THEN %s ELSE sum(balance) END",
+        ):
+            sql = f"SELECT {expression} FROM answers.report"
+            check_sql(connection, sql, [Decimal("0.040")], [(Decimal("0.04"),)])
+            for value in (Decimal("0.004"), Decimal("-0.004")):
+                check_error(execute_sql(connection, sql, [value]), "42P18")
+
+
 def case_unicode_space_after_misleading_quote(federation: Federation) -> None:
     """A value that DuckDB's replacement of Unicode spaces would change is refused."""
     sql = "SELECT sum(amount) {} FROM answers.report WHERE name = %s"
     with open_report(federation, "SELECT name, amount FROM loans") as connection:
         check_sql(connection, sql.format("/* the total */"), [NAME], [(70,)])
         check_error(execute_sql(connection, sql.format("/* the borrower's total */"), [NAME]), "42000")
+    template = f"""-- param $name VARCHAR IN ('{NAME}', 'other')
+        SELECT sum(amount) FROM loans WHERE name <> E'O\\'Neil' AND name = $name"""
+    query_file = federation.write_query(template)
+    federation.approve_query(query_file, ["b"])
+    result = federation.run_query(query_file, "--param", f"name={NAME}")
+    check_condition(is_refusal(result, "Unicode space"), "a refusal", result)
 
 
 def case_definition_in_chained_transaction(federation: Federation) -> None:

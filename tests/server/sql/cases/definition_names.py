@@ -72,3 +72,24 @@ def case_macro_during_catch_up(federation: Federation) -> None:
             check_sql(connection, sql, None, [(70,)])
         finally:
             timer.join()
+
+
+def case_reference_uses_native_definitions(federation: Federation) -> None:
+    """`tercet reference` creates DuckDB's own views and macros, in the order of their use."""
+    policy_file = federation.write_policy(SCHEMA, TABLES, "abc")
+    federation.write_parquet("data/b/t/rows.parquet", "SELECT 8 AS amount FROM range(10)")
+    definitions = (
+        "CREATE VIEW a AS FROM z WHERE net(amount) = 7; CREATE VIEW z AS FROM t; CREATE MACRO net(x) AS x - 1"
+    )
+    sql = (
+        "SELECT sum(net(amount)), (SELECT count(*) FROM duckdb_views() WHERE view_name IN ('a', 'z')) FROM a"
+    )
+    options = [f"--federation={policy_file}", "--data=data", "--output-directory=out"]
+    files = [
+        "--views",
+        federation.write_file("views.sql", definitions),
+        federation.write_file("report.sql", sql),
+    ]
+    check_success(federation.run_command("reference", *options, *files), "`reference`")
+    last_line = (federation.directory / "out/report.csv").read_text().splitlines()[-1]
+    check_condition(last_line == "70,2", "70,2", last_line)

@@ -1,5 +1,7 @@
 """Nobody who receives rows gets a second answer on inputs that it changed, without the owners' consent."""
 
+import re
+
 from support import ALLOW_ROWS, Federation, check_condition, check_success, is_refusal, wait_until
 
 BANKS = ("b", "c", "d")
@@ -70,6 +72,23 @@ def run_report(federation, *options):
     return federation.run_query("report.sql", "--recipient=a", *options)
 
 
+def change_policy(federation, pattern, replacement):
+    check_success(federation.run_command("policy", "show", "-o", "changed"), "`policy show`")
+    path = federation.directory / "changed/federation.toml"
+    path.write_text(re.sub(pattern, replacement, path.read_text()))
+    for organization in "abcd":
+        check_success(federation.run_command("policy", "accept", path, organization=organization), "the vote")
+    for organization in "abcd":
+        federation.wait_until_healthy(organization)
+
+
+def check_approval_ends(federation, owner):
+    has_ended = wait_until(
+        lambda: "outdated" in federation.run_command("approvals", organization=owner).stdout, 90
+    )
+    check_condition(has_ended, "an outdated approval", "a standing one")
+
+
 def check_refusal(result, pattern):
     check_condition(is_refusal(result, pattern), f"a refusal with {pattern!r}", result)
 
@@ -113,6 +132,31 @@ def case_repetition_reopens_no_snapshot(federation: Federation) -> None:
     check_success(run_report(federation), "the next run on the new list")
 
 
+def run_before_and_after_renewal(federation):
+    publish_watched(federation, 50)
+    for _ in range(2):
+        approve_sql(federation, WATCHED_SQL, "--allow-detail")
+        check_success(run_report(federation), "the run on the approved list")
+        deliver_loans(federation)
+
+
+def case_dropped_list_returns(federation: Federation) -> None:
+    """A list that is added after the approval needs a new one, also if a dropped snapshot had its rows."""
+    start_banks(federation)
+    check_success(federation.run_command("snapshot", "drop", publish_watched(federation, 51)), "`drop`")
+    run_before_and_after_renewal(federation)
+    publish_watched(federation, 51)
+    check_refusal(run_report(federation), CHANGE)
+
+
+def case_superseded_list_after_next_answer(federation: Federation) -> None:
+    """After the answer that follows an approval, a list that was superseded by then needs a new one."""
+    start_banks(federation)
+    version = publish_watched(federation, 51)
+    run_before_and_after_renewal(federation)
+    check_refusal(run_report(federation, "--snapshot", version), CHANGE)
+
+
 def check_republished_table(federation, row_count):
     start_banks(federation)
     publish_watched(federation, row_count)
@@ -134,6 +178,17 @@ def case_equal_small_public_table(federation: Federation) -> None:
 def case_equal_large_public_table(federation: Federation) -> None:
     """Nor has one whose rows are in segments."""
     check_republished_table(federation, 300_000)
+
+
+def case_delivery_of_same_rows(federation: Federation) -> None:
+    """Under --allow-changing, a delivery of the same rows permits no second answer on a changed list."""
+    start_banks(federation)
+    publish_watched(federation, 50)
+    approve_sql(federation, WATCHED_SQL, "--allow-detail", "--allow-changing=watched")
+    check_success(run_report(federation), "the first run")
+    deliver_loans(federation)
+    publish_watched(federation, 51)
+    check_refusal(run_report(federation), "not approved")
 
 
 def case_feedback_recipient_publishes_input(federation: Federation) -> None:
@@ -180,12 +235,26 @@ def case_removal_of_row_level_release(federation: Federation) -> None:
     publish_watched(federation, 50)
     approve_sql(federation, WATCHED_SQL)
     check_success(run_report(federation), "the first run")
-    check_success(federation.run_command("policy", "show", "-o", "changed"), "`policy show`")
-    path = federation.directory / "changed/federation.toml"
-    path.write_text(path.read_text().replace(ALLOW_ROWS, ""))
-    for organization in "abcd":
-        check_success(federation.run_command("policy", "accept", path, organization=organization), "the vote")
-    has_ended = wait_until(
-        lambda: "outdated" in federation.run_command("approvals", organization="c").stdout, 90
-    )
-    check_condition(has_ended, "an outdated approval", "a standing one")
+    change_policy(federation, ALLOW_ROWS, "")
+    check_approval_ends(federation, "c")
+
+
+def case_owner_joins_hidden_table(federation: Federation) -> None:
+    """An approval that left the recipient's inputs free ends when its owner gets hidden rows."""
+    schema = "CREATE TABLE loans (amount INTEGER); CREATE TABLE limits (amount INTEGER);"
+    tables = '[tables.loans]\nowners = ["b"]\n[tables.limits]\nowners = ["d"]\n' + ALLOW_ROWS
+    federation.start_nodes(schema, tables, "abcd")
+    approve_sql(federation, "SELECT sum(amount) FROM (FROM loans UNION ALL FROM limits)", "--allow-detail")
+    change_policy(federation, r"owners = \[ 'b' \]", "owners = ['b', 'd']")
+    check_approval_ends(federation, "d")
+
+
+def case_run_that_failed_on_limit(federation: Federation) -> None:
+    """A run that had too many rows opens no superseded snapshot once the policy raises that limit."""
+    start_banks(federation, ALLOW_ROWS + "[limits]\nmax_result_rows = 150\n")
+    version = federation.get_latest_snapshot("c", "loans")["version"]
+    approve_sql(federation, "SELECT amount FROM loans WHERE amount > 0")
+    check_refusal(run_report(federation), "max_result_rows")
+    federation.load_table("c", "loans", "SELECT 'c' AS bank, 1::BIGINT AS borrower, 0 AS amount")
+    change_policy(federation, "max_result_rows = 150", "max_result_rows = 1500")
+    check_refusal(run_report(federation, "--snapshot", version), "superseded snapshot")

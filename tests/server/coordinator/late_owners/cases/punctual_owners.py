@@ -75,15 +75,31 @@ def case_unapproved_query_delays_nothing(federation: Federation) -> None:
     check_complete_beside_draft(federation)
 
 
-def case_approved_query_that_is_refused(federation: Federation) -> None:
-    """Nor does a table of an approved query whose arguments the owners do not permit."""
-    start_owners(federation, "--allow-omission")
-    deliver_table(federation, "guarantees", OWNERS[:2])
+def case_query_with_unpermitted_argument(federation: Federation) -> None:
+    """Nor does it wait for a table of an approved template whose arguments the owners do not permit."""
+    start_owners(federation)
     template = (
         "-- param $as_of DATE BETWEEN '{}' AND '2027-12-31'\nSELECT $as_of, sum(amount) FROM guarantees"
     )
-    approve_report(federation, "draft", template.format("2027-01-01"), "--allow-omission")
+    approve_report(federation, "draft", template.format("2027-01-01"))
     federation.write_file("draft.sql", template.format("2026-01-01"))
+    check_complete_beside_draft(federation)
+
+
+def case_approved_query_that_is_refused(federation: Federation) -> None:
+    """An omission that only a query with outdated pins caused neither omits an owner nor refuses a report."""
+    start_owners(federation, "--allow-omission")
+    deliver_table(federation, "guarantees", OWNERS, date="2026-01-01")
+    approve_report(
+        federation, "draft", "SELECT sum(amount) FROM guarantees", "--allow-omission", "--pin-all-inputs"
+    )
+    deliver_table(federation, "guarantees", OWNERS[:2])
+    check_complete_beside_draft(federation)
+    result = federation.run_command(
+        "approve", "total.sql", "--allow-omission", "--pin-all-inputs", organization="c"
+    )
+    check_success(result, "`approve`")
+    (federation.directory / "answers/total.csv").unlink()
     check_complete_beside_draft(federation)
 
 
