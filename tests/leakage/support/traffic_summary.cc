@@ -12,6 +12,7 @@
 #include "runtime/support/state_delta.h"
 #include "server/coordinator/audit/ledger_marks.h"
 #include "server/coordinator/outputs/release_protocol.h"
+#include "server/coordinator/outputs/share_maintenance.h"
 
 namespace tercet {
 namespace {
@@ -155,6 +156,11 @@ std::set<std::string> ListUnexplainedControlValues(const std::vector<LinkMessage
       const nlohmann::json body = DecodeBody(tapped.message.payload);
       if (body != nlohmann::json(body.get<LedgerMarkSet>()))
         problems.insert("a ledger mark with another field");
+    } else if (type_name == kCheckConfirmations.type.name) {
+      // A request repeats a record of the log, and a response lists the outputs that a fault has destroyed.
+      const nlohmann::json body = DecodeBody(tapped.message.payload);
+      if (body != (body.is_array() ? nlohmann::json::array() : nlohmann::json(body.get<OutputRecord>())))
+        problems.insert("a check of confirmations with a lost output, or with another field");
     } else if (type_name == "policy.get_running_hash") {
       // All three parties send the same hash, so it depends on the rows of none.
       if (const nlohmann::json body = DecodeBody(tapped.message.payload); body != nlohmann::json(NoBody{}))

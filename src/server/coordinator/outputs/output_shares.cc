@@ -15,6 +15,7 @@ namespace tercet {
 namespace {
 
 constexpr std::chrono::milliseconds kConfirmationInterval{500};
+constexpr std::chrono::seconds kMaxUncheckedDelay{2};
 // Replaces a confirmation whose shares were lost. It differs between the parties, so it never commits.
 constexpr std::string_view kLostAttemptPrefix = "lost at ";
 
@@ -168,15 +169,25 @@ void OutputShares::ConfirmOutputs() {
     std::erase_if(latest_outputs_,
                   [&](const auto& batch) { return context_.FindBatch(batch.first)->IsFinished(); });
   }
-  std::vector<OutputRecord> records;
-  for (const LoggedBatch& batch : context_.ListUnfinishedBatches()) {
+  const bool has_stalled = std::chrono::steady_clock::now() > confirmation_time_ + kMaxUncheckedDelay;
+  std::vector<std::pair<LoggedBatch, OutputRecord>> records;
+  for (LoggedBatch& batch : context_.ListUnfinishedBatches()) {
     OutputRecord record{batch.record->batch_id, ListUnconfirmedOutputs(batch)};
-    if (!record.outputs.empty()) records.push_back(std::move(record));
+    if (!record.outputs.empty()) records.emplace_back(std::move(batch), std::move(record));
   }
+  const auto commit_record = [&](size_t index) {
+    auto& [batch, record] = records[index];
+    const auto follows_others_late = [&](const StoredOutput& output) {
+      const int64_t time = batch.outcomes[output.query].confirmation_time;
+      return time != 0 && std::time(nullptr) > time + kMaxUncheckedDelay.count();
+    };
+    if (has_stalled || std::ranges::any_of(record.outputs, follows_others_late))
+      check_delayed_record_(batch, record);
+    if (!record.outputs.empty()) context_.log.CommitRecord(record, kLogTimeout);
+  };
   // A commit takes two round trips, and the sequencer groups concurrent ones.
-  RunInParallel(
-      records.size(), [&](size_t index) { context_.log.CommitRecord(records[index], kLogTimeout); },
-      kMaxConcurrentOutputs);
+  RunInParallel(records.size(), commit_record, kMaxConcurrentOutputs);
+  confirmation_time_ = std::chrono::steady_clock::now();
 }
 
 std::vector<StoredOutput> OutputShares::ListUnconfirmedOutputs(const LoggedBatch& batch) {

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <set>
@@ -45,6 +46,11 @@ class OutputShares {
   // Repairs the shares if necessary. Throws UserError if another party has lost its own too.
   SharedOutput LoadCommittedOutput(const LoggedBatch& batch, size_t query, bool* is_unreadable = nullptr);
   const ShareReplicas& GetReplicas() const { return replicas_; }
+
+  // Before ConfirmOutputs logs a record that an outage has delayed, `check` may remove outputs from it. Call
+  // this before the loops start.
+  using DelayedRecordCheck = std::function<void(const LoggedBatch&, OutputRecord&)>;
+  void SetDelayedRecordCheck(DelayedRecordCheck check) { check_delayed_record_ = std::move(check); }
 
   // Each of these two is called by one thread, repeatedly, at a computing party.
   // Waits briefly for a new output, then makes this party's confirmations in the log match its disk.
@@ -94,6 +100,10 @@ class OutputShares {
   bool has_new_output_ = true;  // the first call of ConfirmOutputs does not wait
   std::map<std::string, std::map<size_t, StoredOutput>> latest_outputs_;  // by batch ID, then query
   std::set<std::string> unchecked_keys_;  // stored outputs that may never commit
+  // For ConfirmOutputs only.
+  DelayedRecordCheck check_delayed_record_;
+  std::chrono::steady_clock::time_point confirmation_time_ =
+      std::chrono::steady_clock::now();  // its last return
   // For RepairOutputs only.
   BatchWorklist unchecked_batches_;
   DeferredOutputs deferred_outputs_;

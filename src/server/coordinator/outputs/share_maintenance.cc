@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 #include <random>
 
 #include "common/threads.h"
@@ -34,10 +35,79 @@ ShareMaintenance::ShareMaintenance(const CoordinatorContext& context, const Shar
       replicas_(replicas),
       output_shares_(output_shares),
       feedback_shares_(feedback_shares),
-      party_(context.FindParty(context.organization)) {}
+      party_(context.FindParty(context.organization)) {
+  if (!party_) return;
+  output_shares.SetDelayedRecordCheck(std::bind_front(&ShareMaintenance::RemoveLostOutputs, this));
+  context.transport.RegisterHandler(kCheckConfirmations.type, [this](const Request& request) {
+    return EncodeBody(
+        ServeCheck(request.peer.organization, ConvertBody<OutputRecord>(DecodeBody(request.payload))));
+  });
+}
 
-const StoredOutput& ShareMaintenance::GetConfirmation(const ConfirmedSet& confirmed) const {
-  return confirmed.batch->outcomes[confirmed.query].outputs[party_.value()];
+void ShareMaintenance::AddSets(const LoggedBatch& batch, const StoredOutput& output,
+                               std::vector<ConfirmedSet>& sets) {
+  const size_t query = output.query;
+  sets.push_back({&batch, query, &output, std::nullopt, {MakeOutputKey(batch, query, output.attempt_id)}});
+  for (size_t partition = 0; partition < output.feedback_partition_count; ++partition)
+    sets.push_back(
+        {&batch, query, &output, partition, MakePartitionSet(batch, query, output.attempt_id, partition)});
+}
+
+std::set<size_t> ShareMaintenance::CheckOutputs(const LoggedBatch& batch,
+                                                const std::vector<StoredOutput>& outputs) {
+  std::vector<ConfirmedSet> sets;
+  for (const StoredOutput& output : outputs) {
+    if (NamesStoredAttempt(output) && !IsCommitted(batch, output.query)) AddSets(batch, output, sets);
+  }
+  ShareInventories inventories;
+  if (std::ranges::any_of(sets, [](const ConfirmedSet& set) { return set.partition.has_value(); })) {
+    replicas_.AwaitWorkers();
+    inventories = replicas_.CollectInventories();
+  }
+  WithdrawLostSets(sets, inventories);
+  std::set<size_t> lost_queries;
+  for (const ConfirmedSet& confirmed : sets) {
+    if (!confirmed.error.empty()) lost_queries.insert(confirmed.query);
+  }
+  return lost_queries;
+}
+
+std::set<size_t> ShareMaintenance::ServeCheck(const std::string& requester, const OutputRecord& request) {
+  if (!context_.FindParty(requester)) throw UserError(requester + " is no computing party");
+  const std::optional<LoggedBatch> batch = context_.FindBatch(request.batch_id);
+  if (!batch) throw EnvironmentError(context_.organization + " has yet to catch up with the log");
+  for (const StoredOutput& output : request.outputs) {
+    if (output.query >= batch->outcomes.size()) throw UserError("the batch has no such query");
+  }
+  return CheckOutputs(*batch, request.outputs);
+}
+
+void ShareMaintenance::RemoveLostOutputs(const LoggedBatch& batch, OutputRecord& record) {
+  std::array<std::set<size_t>, 3> lost_queries;
+  RunInParallel(lost_queries.size(), [&](size_t party) {
+    if (static_cast<int>(party) == party_) {
+      lost_queries[party] = CheckOutputs(batch, record.outputs);
+      return;
+    }
+    OutputRecord request = record;
+    std::erase_if(request.outputs, [&](const StoredOutput& output) {
+      return batch.outcomes[output.query].outputs[party].attempt_id != output.attempt_id;
+    });
+    if (request.outputs.empty()) return;
+    try {
+      lost_queries[party] = CallMethod(
+          context_.transport, context_.GetCoordinatorEndpoint(context_.federation.computing_parties[party]),
+          kCheckConfirmations, request, {kLogTimeout, context_.stop_token});
+    } catch (const std::runtime_error& error) {
+      spdlog::debug("event=confirmations_not_checked cause={:?}", error.what());
+      // The record could commit as soon as that party returns, ahead of its withdrawal.
+      for (const StoredOutput& output : request.outputs) lost_queries[party].insert(output.query);
+    }
+  });
+  std::erase_if(record.outputs, [&](const StoredOutput& output) {
+    return std::ranges::any_of(
+        lost_queries, [&](const std::set<size_t>& queries) { return queries.contains(output.query); });
+  });
 }
 
 std::string ShareMaintenance::DescribeQuery(const LoggedBatch& batch, size_t query) const {
@@ -51,21 +121,20 @@ std::vector<ShareMaintenance::ConfirmedSet> ShareMaintenance::ListConfirmedSets(
     for (size_t query = 0; party_ && !batch.is_purged && query < batch.outcomes.size(); ++query) {
       const StoredOutput& output = batch.outcomes[query].outputs[*party_];
       const bool is_pending = batch.outcomes[query].kind == QueryOutcome::Kind::kPending;
-      if (!IsCommitted(batch, query) && !(is_pending && NamesStoredAttempt(output))) continue;
-      sets.push_back({&batch, query, std::nullopt, {MakeOutputKey(batch, query, output.attempt_id)}});
-      for (size_t partition = 0; partition < output.feedback_partition_count; ++partition)
-        sets.push_back(
-            {&batch, query, partition, MakePartitionSet(batch, query, output.attempt_id, partition)});
+      if (IsCommitted(batch, query) || (is_pending && NamesStoredAttempt(output)))
+        AddSets(batch, output, sets);
     }
   }
   return sets;
 }
 
 void ShareMaintenance::WithdrawLostOutputs() {
-  const std::vector<LoggedBatch> batches = context_.ListUnfinishedBatches();
-  std::vector<ConfirmedSet> sets = ListConfirmedSets(batches);
-  std::erase_if(sets, [](const ConfirmedSet& set) { return IsCommitted(*set.batch, set.query); });
-  if (!sets.empty()) WithdrawLostSets(sets, replicas_.CollectInventories());
+  for (const LoggedBatch& batch : context_.ListUnfinishedBatches()) {
+    std::vector<StoredOutput> outputs;
+    for (const size_t query : batch.ListQueries(QueryOutcome::Kind::kPending))
+      outputs.push_back(batch.outcomes[query].outputs[party_.value()]);
+    CheckOutputs(batch, outputs);
+  }
 }
 
 // `inventories` must be later than the log's state in `sets`, since a party stores before it confirms.
@@ -76,7 +145,7 @@ void ShareMaintenance::WithdrawLostSets(std::vector<ConfirmedSet>& sets,
     if (confirmed.partition ? !ListHolders(confirmed.set, inventories).empty()
                             : output_shares_.ReadStoredValue(confirmed.set.key).has_value())
       continue;
-    output_shares_.WithdrawOutput(*confirmed.batch, GetConfirmation(confirmed));
+    output_shares_.WithdrawOutput(*confirmed.batch, *confirmed.output);
     confirmed.error = "they were lost before the commit, and are being stored again";
   }
 }

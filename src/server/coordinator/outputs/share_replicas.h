@@ -45,6 +45,8 @@ class ShareReplicas {
   ShareReplicas(const CoordinatorContext& context, SnapshotReplicas& snapshot_replicas,
                 std::chrono::steady_clock::time_point worker_discovery_end);
 
+  // After the discovery of the workers, and with the roster and the failure domains that they report.
+  const StorageWorkers& AwaitWorkers() const;
   size_t CountRequiredReplicas() const;
   // `list_files` asks one worker; by default it sends kListPartitions.
   ShareInventories CollectInventories(
@@ -69,9 +71,6 @@ class ShareReplicas {
   std::optional<std::string> ReadOutputReplica(const std::string& key) const;
 
  private:
-  // After the discovery of the workers, and with the roster and the failure domains that they report.
-  const StorageWorkers& AwaitWorkers() const;
-
   const CoordinatorContext& context_;
   SnapshotReplicas& snapshot_replicas_;
   const std::chrono::steady_clock::time_point worker_discovery_end_;

@@ -1,6 +1,7 @@
 """Feedback shares and output shares are verified, replicated, repaired and withdrawn by the same rules."""
 
 import shutil
+from pathlib import Path
 
 from feedback_support import (
     PARTIES,
@@ -87,8 +88,8 @@ def case_misplaced_share(federation: Federation) -> None:
             check_part(federation, batch_id)
 
 
-def check_loss_before_commit(federation: Federation, pattern: str) -> None:
-    """The files that match `pattern` are lost at a and b while c cannot store its output."""
+def start_stalled_commit(federation: Federation) -> Path:
+    """Lets a and b confirm their shares of a report. The returned file keeps c from storing its own."""
     start_register(federation)
     blocking_file = federation.state_directory / "c/state/coordinator/outputs"
     blocking_file.write_text("")  # each write below it fails, as on a full disk
@@ -99,11 +100,21 @@ def check_loss_before_commit(federation: Federation, pattern: str) -> None:
         return [phrase[0] for phrase in phrases if "to store its shares" in phrase] == ["c"]
 
     check_condition(wait_until(is_waiting_only_for_c, 120), "confirmations of a and b", "a timeout")
+    return blocking_file
+
+
+def delete_files(federation: Federation, party: str, pattern: str) -> None:
+    paths = list(federation.state_directory.glob(f"{party}/state/{pattern}"))
+    check_condition(paths, f"stored shares at {party}", paths)
+    for path in paths:
+        path.unlink()
+
+
+def check_loss_before_commit(federation: Federation, pattern: str) -> None:
+    """The files that match `pattern` are lost at a and b in turn, while c cannot store its output."""
+    blocking_file = start_stalled_commit(federation)
     for party in "ab":
-        paths = list(federation.state_directory.glob(f"{party}/state/{pattern}"))
-        check_condition(paths, f"stored shares at {party}", paths)
-        for path in paths:
-            path.unlink()
+        delete_files(federation, party, pattern)
         wait_for_doctor(federation, party)
     blocking_file.unlink()
     check_success(federation.run_command("status", "night", "--wait", "--timeout=90"), "`status`")
@@ -118,6 +129,21 @@ def case_feedback_shares_lost_before_commit(federation: Federation) -> None:
 def case_output_shares_lost_before_commit(federation: Federation) -> None:
     """So they do with the output shares, although their coordinators keep running."""
     check_loss_before_commit(federation, "*/outputs/*.value")
+
+
+def case_shares_lost_while_log_is_stalled(federation: Federation) -> None:
+    """The last party's confirmation does not overtake withdrawals that an outage has delayed."""
+    blocking_file = start_stalled_commit(federation)
+    federation.control_nodes("pause", "a/coordinator", "b/coordinator")
+    for party in "ab":
+        delete_files(federation, party, "worker1/feedback/*/*.value")
+    federation.control_nodes("kill", "a/coordinator", "b/coordinator")
+    blocking_file.unlink()
+    output_directory = federation.state_directory / "c/state/coordinator/outputs"
+    check_condition(wait_until(output_directory.is_dir, 60), "c to store its output", "a timeout")
+    federation.control_nodes("restart", "a/coordinator", "b/coordinator")
+    check_success(federation.run_command("status", "night", "--wait", "--timeout=90"), "`status`")
+    check_part(federation, "night")
 
 
 def case_one_lost_worker_at_each_party(federation: Federation) -> None:
