@@ -12,6 +12,6 @@
 
 Failing at run time alone was rejected: it would use up the owners' approval and the night's time.
 
-**Tests.** `oversized_queries.answer_with_long_public_strings`, `AnswerPackerTest`.
+**Tests.** `oversized_queries.answer_with_long_public_strings`, `AnswerPackerTest`. The upgrade was checked once by hand: a coordinator that 0.3.0 had left in this state started, failed the query, and purged it. No test covers a refused allocation while an output is opened.
 
 **Cost.** A query whose padded rows times its longest possible row exceed 512 MiB is refused even if its real answer is small. With the default `max_result_rows` that takes rows of 5.3 kB. No report of `plan_costs.csv` is refused.

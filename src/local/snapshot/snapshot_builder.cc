@@ -67,9 +67,16 @@ void CheckSuspects(const Catalog& catalog, SnapshotRequest request, size_t key_c
   }
 }
 
+// A number is its own fingerprint, so one value has that of NULL.
+bool CanCollideWithNull(const ColumnDefinition& column, const ColumnSummary& summary) {
+  return column.is_nullable &&
+         (column.type == kDoubleType || 2 * summary.magnitude_sum > static_cast<double>(kNullFingerprint));
+}
+
 // `fingerprint_counts` is by KeyCheck.
 uint64_t BoundKeyCount(const SnapshotSpecification& specification, size_t key_index,
-                       const std::map<size_t, uint64_t>& fingerprint_counts) {
+                       const std::map<size_t, uint64_t>& fingerprint_counts,
+                       const std::vector<ColumnSummary>& columns) {
   const TableDefinition& table = specification.rules.table;
   const std::vector<size_t>& key = table.keys[key_index];
   if (IsUniqueKey(table, key)) return UINT64_MAX;
@@ -77,7 +84,8 @@ uint64_t BoundKeyCount(const SnapshotSpecification& specification, size_t key_in
     const KeyCheck& check = specification.key_checks.at(index);
     if (check.kind != KeyCheck::Kind::kCount || check.table_columns != key) continue;
     const bool is_hashed = key.size() > 1 || ColumnVector(table.columns[key[0]].type).HasStrings();
-    return count + (is_hashed ? BoundHashCollisions(count) : 0);
+    if (is_hashed) return count + BoundHashCollisions(count);
+    return count + (CanCollideWithNull(table.columns[key[0]], columns.at(key[0])) ? 1 : 0);
   }
   return specification.request.base.value().key_counts.at(key_index) + specification.written_row_count;
 }
@@ -102,9 +110,11 @@ Manifest BuildManifest(const TableRules& rules, const Snapshot& snapshot, const 
   for (size_t column = 0; column < snapshot.columns.size(); ++column) {
     const ColumnSummary& summary = snapshot.columns[column];
     const bool is_string = rules.table.columns[column].type.kind == TypeKind::kVarchar;
+    const size_t value_count =
+        summary.value_hashes.size() + (CanCollideWithNull(rules.table.columns[column], summary) ? 1 : 0);
     manifest.columns.push_back(
         {.max_length = is_string ? RoundLengthBound(GetMaxLength(rules, column, summary)) : 0,
-         .has_few_values = summary.value_hashes.size() <= kFewValuesBound,
+         .has_few_values = value_count <= kFewValuesBound,
          .has_small_total = HasSmallTotal(rules.table.columns[column], summary)});
     if (!rules.published_columns.contains(column) || !manifest.columns.back().has_few_values ||
         summary.values.size() != summary.value_hashes.size())
@@ -237,7 +247,8 @@ BuiltSnapshot BuildSnapshot(const Catalog& catalog, const SnapshotRequest& reque
     CheckSuspects(catalog, request, key_check, fingerprints, run_job);
   for (size_t key = 0; key < specification.rules.table.keys.size(); ++key)
     snapshot.key_counts.push_back(
-        std::min(BoundKeyCount(specification, key, fingerprint_counts), CountSnapshotRows(snapshot)));
+        std::min(BoundKeyCount(specification, key, fingerprint_counts, snapshot.columns),
+                 CountSnapshotRows(snapshot)));
   snapshot.manifest = BuildManifest(specification.rules, snapshot, floors);
   return built;
 }
