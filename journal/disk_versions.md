@@ -11,7 +11,7 @@
 | An outdated coordinator does not serve. If only it is eligible, it obtains a term, declares the mirror current and resigns | The election and its proofs stay as they are. A coordinator that cannot start uses the same handover |
 | Nothing is mirrored to an excluded voter | A backup from within the exclusion would start without a comparison. Spin found this; it was not suspected |
 | A disk without a version is newer than an empty one. Between two such disks, the longer ledger goes first | Release 0.3.0 wrote no versions |
-| A corrupt version is neither newer nor older | Otherwise one changed bit would elect a stale mirror |
+| A corrupt or lost version is neither newer nor older | Otherwise one changed bit would elect a stale mirror. The empty file `voter/has_state_version` tells a lost one from a disk of release 0.3.0; the first version lacked it |
 
 | Option that lost | Why |
 | --- | --- |

@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <ctime>
 #include <sstream>
 
 #include "common/crypto.h"
@@ -33,6 +35,11 @@ uint64_t ReadFileSize(const std::filesystem::path& path) {
   return error ? 0 : byte_count;
 }
 
+// An empty file that tells a lost version from a disk that never had one.
+std::filesystem::path GetMarkerPath(const std::filesystem::path& version_path) {
+  return version_path.parent_path() / kVoterDirectoryName / "has_state_version";
+}
+
 bool IsEmpty(const DiskState& state) {
   return state.is_version_known && state.version == StateVersion{} && state.ledger_bytes == 0;
 }
@@ -53,7 +60,7 @@ DiskStateStore::DiskStateStore(const std::filesystem::path& state_directory)
   state_.ledger_bytes = ReadFileSize(ledger_path_);
   try {
     if (!GetSystemFileSystem().Exists(path_)) {
-      state_.is_version_known = true;
+      state_.is_version_known = !GetSystemFileSystem().Exists(GetMarkerPath(path_));
       return;
     }
     const std::string content = ReadFile(path_);
@@ -87,7 +94,8 @@ bool DiskStateStore::IsOutdated() const {
 void DiskStateStore::StoreVersion(const StateVersion& version) {
   const std::scoped_lock file_lock(file_mutex_);
   const DiskState state{version, /*is_version_known=*/true, ReadFileSize(ledger_path_)};
-  versioned_ledger_bytes_ = state.ledger_bytes;
+  // Writes without versions follow SupersedeFormerStandby, and none of them may be dropped.
+  versioned_ledger_bytes_ = version.write_number == 0 ? 0 : state.ledger_bytes;
   {
     const std::scoped_lock lock(mutex_);
     state_ = state;
@@ -140,6 +148,7 @@ void DiskStateStore::WriteFile() {
     file->Sync();
   } else {
     WriteFileAtomically(path_, content);
+    WriteFileAtomically(GetMarkerPath(path_), "");
   }
   is_stored_ = true;
 }
@@ -148,7 +157,8 @@ void SupersedeFormerStandby(const std::filesystem::path& state_directory) {
   try {
     if (!GetSystemFileSystem().Exists(state_directory / kFileName)) return;
     DiskStateStore store(state_directory);
-    store.StoreVersion({.term = store.GetState().version.term + 1});
+    // This disk may be a backup from an earlier term than the standby's. The time exceeds every such term.
+    store.StoreVersion({.term = std::max<uint64_t>(store.GetState().version.term + 1, std::time(nullptr))});
   } catch (const EnvironmentError& error) {
     spdlog::warn("event=state_version_not_stored cause={:?}", error.what());
   }

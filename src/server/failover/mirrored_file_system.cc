@@ -1,5 +1,9 @@
 #include "server/failover/mirrored_file_system.h"
 
+#include <atomic>
+
+#include "server/failover/mirrored_files.h"
+
 namespace tercet {
 namespace {
 
@@ -7,21 +11,31 @@ namespace fs = std::filesystem;
 
 class MirroredFile : public WritableFile {
  public:
-  MirroredFile(MirrorSender& sender, const fs::path& path, WriteMode mode)
+  MirroredFile(MirrorSender& sender, const fs::path& path, WriteMode mode,
+               std::atomic<uint64_t>& ledger_bytes)
       : sender_(sender),
+        ledger_bytes_(ledger_bytes),
         path_(path),
         is_append_(mode == WriteMode::kAppend),
-        file_(GetSystemFileSystem().OpenForWriting(path, mode)) {}
+        file_(GetSystemFileSystem().OpenForWriting(path, mode)) {
+    // The sender must see a truncation before an append hides it.
+    if (IsLedger() && ReadSize() < ledger_bytes_) sender_.CopyFileChange(path_, is_append_, [] {});
+  }
 
   void Append(std::string_view bytes) override { file_->Append(bytes); }
 
   void Sync() override {
     file_->Sync();
+    if (IsLedger()) ledger_bytes_ = ReadSize();
     sender_.CopyFileChange(path_, is_append_, [] {});
   }
 
  private:
+  bool IsLedger() const { return is_append_ && path_.filename() == kLedgerFileName; }
+  uint64_t ReadSize() const { return GetSystemFileSystem().OpenForReading(path_)->GetSize(); }
+
   MirrorSender& sender_;
+  std::atomic<uint64_t>& ledger_bytes_;
   const fs::path path_;
   const bool is_append_;
   const std::unique_ptr<WritableFile> file_;
@@ -43,7 +57,7 @@ class MirroredFileSystem : public FileSystem {
   void Sync(const fs::path& path) override { local_.Sync(path); }
 
   std::unique_ptr<WritableFile> OpenForWriting(const fs::path& path, WriteMode mode) override {
-    return std::make_unique<MirroredFile>(sender_, path, mode);
+    return std::make_unique<MirroredFile>(sender_, path, mode, ledger_bytes_);
   }
 
   void Rename(const fs::path& source, const fs::path& target) override {
@@ -57,6 +71,7 @@ class MirroredFileSystem : public FileSystem {
 
  private:
   MirrorSender& sender_;
+  std::atomic<uint64_t> ledger_bytes_ = 0;  // at its last sync
   FileSystem& local_ = GetSystemFileSystem();
 };
 

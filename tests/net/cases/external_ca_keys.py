@@ -231,3 +231,36 @@ def case_retired_ca_file_with_chain(federation: Federation) -> None:
 def case_retired_ca_with_other_certificate(federation: Federation) -> None:
     """Another certificate of the key of a former recipient's CA ends its access."""
     check_retired_authority(federation, "reissued.pem")
+
+
+def case_former_recipient_with_renewed_ca(federation: Federation) -> None:
+    """A former recipient that renewed its CA's certificate as a member, with the same key, still fetches."""
+    with deploy_with_authority(federation, "d", "abcd") as deployment:
+        directory = deployment.directory
+        # "Key rotation" of docs/log.md, with a new certificate of the CA's key
+        for name in ("ca", "coordinator", "worker1", "user", "ada"):
+            for path in directory.glob(f"d/{name}.*"):
+                path.unlink()
+        deployment.run_init("d", "--ca-certificate", "reissued.pem")
+        sign_requests(directory, "d")
+        deployment.run_init("d", "--ca-certificate", "reissued.pem")
+        deployment.distribute_member_file("d")
+        deployment.restart_nodes()
+        deployment.check_health("d", 120)
+        deployment.load_amount("b", 7)
+        query_file = federation.write_file("sum.sql", "SELECT sum(amount) FROM t")
+        check_success(deployment.run_command("b", "approve", query_file), "`approve`")
+        check_rows(
+            deployment.run_command("d", "run", query_file, "--batch-id=night", "--format=csv"), [["7"]]
+        )
+        policy_file = federation.write_policy(SCHEMA, format_owners("b"), "abc")
+        for name in "abc":
+            check_success(deployment.run_command(name, "policy", "accept", policy_file), "`policy accept`")
+        for name in "abc":
+            deployment.check_health(name, 120)
+        deployment.stop_nodes(*deployment.list_nodes())
+        shutil.rmtree(directory / "d/state")  # so the answer must come from the computing parties
+        deployment.start_nodes(*deployment.list_nodes())
+        for name in "abc":
+            deployment.check_health(name, 120)
+        check_rows(deployment.run_command("d", "fetch", "night", "--timeout=30", "--format=csv"), [["7"]])

@@ -63,8 +63,19 @@ void FormerRecipients::UpdateAccess() {
   for (const std::string& name : names) {
     try {
       const Organization keys = LoadKeys(name);
+      // A member that renews its CA's certificate retires the earlier one, and may keep the key.
+      std::vector<std::string> renewed;
+      if (const std::optional<std::string> text = store_.ReadRestorableValue(name))
+        renewed = nlohmann::json::parse(*text).get<Organization>().retired_ca_certificates;
+      context_.log.ReadState([&](const LogState& state) {
+        for (const PolicyAdoption& adoption : state.GetPolicyChanges().ListAdoptions(context_.organization)) {
+          if (const auto& leaving = adoption.vote.leaving_organizations; leaving.contains(name))
+            std::ranges::copy(leaving.at(name).retired_ca_certificates, std::back_inserter(renewed));
+        }
+      });
       if (std::ranges::any_of(keys.retired_ca_certificates, [&](const std::string& retired) {
-            return IsSameAuthority(retired, keys.ca_certificate);
+            const bool is_renewed = std::ranges::any_of(renewed, std::bind_front(IsSameCertificate, retired));
+            return (is_renewed ? IsSameCertificate : IsSameAuthority)(retired, keys.ca_certificate);
           }))
         throw UserError("its CA is retired");
       std::ignore = TrustStore(std::map<std::string, std::string>{{name, keys.ca_certificate}});
