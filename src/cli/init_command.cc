@@ -130,9 +130,14 @@ void WriteGatewayFiles(const InitOptions& options) {
     node_addresses[name] = LoadNodeConfig(GetConfigPath(options.directory, name)).advertised_address;
   const fs::path directory = options.directory / "gateway";
   WriteFileAtomically(directory / kRoutesFileName, FormatGatewayRoutes(node_addresses));
-  if (const fs::path path = directory / "traefik.toml"; !fs::exists(path))
-    WriteFileAtomically(path,
-                        FormatGatewayConfig(ChooseListenAddress(options.gateway_address), kRoutesFileName));
+  const std::string listen_address = ChooseListenAddress(options.gateway_address);
+  if (const fs::path path = directory / "traefik.toml"; !fs::exists(path)) {
+    WriteFileAtomically(path, FormatGatewayConfig(listen_address, kRoutesFileName));
+  } else if (ReadFile(path).find(fmt::format("\"{}\"", listen_address)) == std::string::npos) {
+    std::cerr << fmt::format(
+        "warning: kept {}, which does not listen on {}; edit it, or delete it and repeat `tercet init`\n",
+        path.string(), listen_address);
+  }
   std::cerr << fmt::format("on {}: cd {} && traefik --configFile=traefik.toml\n",
                            ParseAddress(options.gateway_address).host, directory.string());
 }

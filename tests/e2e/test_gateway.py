@@ -69,3 +69,6 @@ def test_init_checks_and_keeps_the_gateway_address(tercet):
     routers = tomllib.loads((directory / "gateway/routes.toml").read_text())["tcp"]["routers"]
     assert set(routers) == {"coordinator", "standby", "worker1", "worker2"}
     assert len({router["rule"] for router in routers.values()}) == 4
+    init += ["--worker=127.0.0.1:7002", "--standby=127.0.0.1:7003"]
+    assert "does not listen" not in tercet.run(*init).stderr
+    assert "does not listen on 127.0.0.1:7444" in tercet.run(*init, "--gateway=127.0.0.1:7444").stderr

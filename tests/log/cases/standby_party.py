@@ -204,3 +204,31 @@ def case_replaced_party_is_last_index_builder(federation: Federation) -> None:
     federation.control_nodes("kill", "c")
     wait_for_event(federation, "b/coordinator", "party_replaced")
     check_answer(federation, "largest.sql", "300", 90)
+
+
+def case_restored_parties_with_file_of_successor(federation: Federation) -> None:
+    """A party or the successor whose disk precedes the replacement rejoins under the successor's file."""
+    start_with_standby_party(federation)
+    nodes = ["a/coordinator", "d/coordinator"]
+    for name in "ad":
+        federation.wait_until_healthy(name)
+    federation.control_nodes("pause", *nodes)
+    for node in nodes:
+        shutil.copytree(get_state_directory(federation, node), federation.directory / "backup" / node)
+    federation.control_nodes("resume", *nodes)
+    for name in "abcd":
+        federation.wait_until_healthy(name)
+    federation.control_nodes("kill", "c")
+    for name in "abd":
+        wait_for_event(federation, f"{name}/coordinator", "party_replaced")
+    install_successor_policy(federation)
+    federation.control_nodes("restart", "a", "b", "d")
+    for node in nodes:
+        for name in "abd":
+            federation.wait_until_healthy(name)
+        federation.control_nodes("kill", node)
+        shutil.rmtree(get_state_directory(federation, node))
+        shutil.copytree(federation.directory / "backup" / node, get_state_directory(federation, node))
+        federation.control_nodes("restart", node)
+        federation.approve_query("sum.sql", ["b"])
+        check_answer(federation, "sum.sql", "7", 90)
