@@ -60,13 +60,19 @@ PartShares ParsePartShares(std::string_view bytes) {
 PartShares FetchPart(Transport& transport, const PartitionLocation& location, const MessageType& type,
                      const PartRequest& request, const std::stop_token& stop_token) {
   std::string cause = "no live worker has them";
-  for (const std::string& address : location.addresses) {
-    try {
-      const Message response =
-          transport.Call({location.party, address}, type, EncodeBody(request), {.stop_token = stop_token});
-      if (response.payload.size() > 0) return ParsePartShares(response.payload.GetBytes());
-    } catch (const EnvironmentError& error) {
-      cause = error.what();
+  // The first round passes over a worker with a blocked disk, and the second one waits for a slow link.
+  constexpr std::chrono::seconds kFirstRoundTimeout{10};
+  for (size_t round = location.addresses.size() > 1 ? 0 : 1; round < 2; ++round) {
+    CallOptions options{.stop_token = stop_token};
+    if (round == 0) options.timeout = kFirstRoundTimeout;
+    for (const std::string& address : location.addresses) {
+      try {
+        const Message response =
+            transport.Call({location.party, address}, type, EncodeBody(request), options);
+        if (response.payload.size() > 0) return ParsePartShares(response.payload.GetBytes());
+      } catch (const EnvironmentError& error) {
+        cause = error.what();
+      }
     }
   }
   throw EnvironmentError(fmt::format("waiting for the feedback shares of {} ({})", location.party, cause));

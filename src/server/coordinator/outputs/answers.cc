@@ -116,6 +116,7 @@ void Answers::OpenCommittedOutputs() {
   }
   deferred_answers_.ProcessOutputs(std::move(outputs), std::bind_front(&Answers::StoreOutcome, this));
   RerunOverflowedQueries();
+  RetryLostOutput();
   bool is_stalled = false;
   for (const LoggedBatch& batch : batches) {
     if (!std::ranges::all_of(batch.ListQueries(QueryOutcome::Kind::kCommitted),
@@ -127,6 +128,24 @@ void Answers::OpenCommittedOutputs() {
   }
   const std::scoped_lock lock(mutex_);
   if (!is_stalled && overflowed_queries_.empty()) stall_reason_.clear();
+}
+
+// A party that has also lost its roster reports the loss without the workers that have yet to return.
+void Answers::RetryLostOutput() {
+  constexpr std::chrono::seconds kRetryInterval{2};
+  std::unique_lock lock(mutex_);
+  if (lost_outputs_.empty() || std::chrono::steady_clock::now() < next_loss_retry_time_) return;
+  next_loss_retry_time_ = std::chrono::steady_clock::now() + kRetryInterval;
+  const auto [batch_id, query] = lost_outputs_.front();
+  lost_outputs_.pop_front();
+  lock.unlock();
+  try {
+    if (const LoggedBatch batch = context_.GetBatch(batch_id); !batch.is_purged) StoreOutcome(batch, query);
+  } catch (const EnvironmentError&) {
+    lock.lock();
+    if (std::ranges::count(lost_outputs_, std::pair(batch_id, query)) == 0)
+      lost_outputs_.emplace_back(batch_id, query);
+  }
 }
 
 bool Answers::RepeatReceipts(const std::string& batch_id) {
@@ -150,6 +169,8 @@ void Answers::StoreOutcome(const LoggedBatch& batch, size_t query) {
       if (error) StoreFailure(MakeKey(batch, query), *error);
     } catch (const UserError& loss) {
       error = loss.what();
+      const std::scoped_lock lock(mutex_);
+      if (error->ends_with(kLostSharesSuffix)) lost_outputs_.emplace_back(batch.record->batch_id, query);
     }
     // Before the outcome shows, so that a prune that follows it finds the inputs unpinned.
     LogReceipt(context_, batch, query);

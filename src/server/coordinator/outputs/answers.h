@@ -3,6 +3,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <deque>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -71,6 +72,7 @@ class Answers {
   bool RepeatReceipts(const std::string& batch_id);
   void StoreFailure(const std::string& key, const std::string& error);
   void RerunOverflowedQueries();
+  void RetryLostOutput();
   // std::nullopt if the output reports a partition overflow, so that the answer is that of a rerun.
   std::optional<PackedAnswer> LoadAnswer(const LoggedBatch& batch, size_t query, bool& has_disk_error);
   // Locks `memory_lock`, a lock of large_answer_mutex_, once the answer is large.
@@ -96,6 +98,8 @@ class Answers {
   std::set<std::string> deferred_keys_;  // whose opening lacked memory, or has failed with IsWaitingForShares
   std::set<std::string> unpurged_keys_;  // the storage keys that LoadStoredOutcomes has confirmed
   std::set<std::string> unopened_batch_ids_;
+  std::deque<std::pair<std::string, size_t>> lost_outputs_;  // batch ID, query
+  std::chrono::steady_clock::time_point next_loss_retry_time_;
 };
 
 }  // namespace tercet

@@ -378,8 +378,7 @@ SharedOutput OutputShares::ReadRequestedShares(const std::string& requester, con
   }
   if (is_unreadable) throw EnvironmentError(context_.organization + " cannot read its shares of the output");
   if (!output)
-    throw UserError(
-        fmt::format("both {} and {} have lost their shares of the output", requester, context_.organization));
+    throw UserError(fmt::format("both {} and {} {}", requester, context_.organization, kLostSharesSuffix));
   return std::move(*output);
 }
 

@@ -23,6 +23,9 @@ void from_json(const nlohmann::json& json, SharedOutput& output);
 
 inline constexpr size_t kMaxConcurrentOutputs = 32;  // being confirmed, opened or repaired
 
+// Ends the UserError of an output that two parties lack.
+inline constexpr std::string_view kLostSharesSuffix = "have lost their shares of the output";
+
 // The egress label of kRepairOutput. That of kReleaseOutput is the query's name.
 inline std::string GetRepairLabel(const std::string& query_name) { return "repair of " + query_name; }
 

@@ -1,5 +1,6 @@
 """Feedback shares and output shares are verified, replicated, repaired and withdrawn by the same rules."""
 
+import os
 import shutil
 from pathlib import Path
 
@@ -168,6 +169,34 @@ def case_two_lost_coordinators(federation: Federation) -> None:
     check_condition("whose workers must run" in " ".join(status.stdout.split()), "a wait", status)
     federation.control_nodes("restart", "a/worker1", "b/worker1")
     fetch_total(federation)
+
+
+def case_workers_return_after_reported_loss(federation: Federation) -> None:
+    """An answer that was reported as lost is released once workers with its replicas return."""
+    start_register(federation, worker_count=2)
+    release_total(federation)
+    wait_for_doctor(federation)
+    lost_nodes = ["a/coordinator", "a/worker1", "b/coordinator", "b/worker1"]
+    federation.control_nodes("kill", "a", "b")
+    federation.control_nodes("wipe", *lost_nodes)
+    federation.control_nodes("restart", *lost_nodes)
+    status = federation.run_command("status", "total", "--wait", "--timeout=90")
+    check_condition("lost their shares" in " ".join(status.output.split()), "a reported loss", status)
+    federation.control_nodes("restart", "a/worker2", "b/worker2")
+    is_released = wait_until(lambda: federation.get_status("total")["queries"][0]["state"] == "released", 60)
+    check_condition(is_released, "the state released", federation.get_status("total")["queries"])
+    fetch_total(federation)
+
+
+def case_blocked_replica(federation: Federation) -> None:
+    """A part is fetched from the second replica while reads of the first one block."""
+    start_register(federation, worker_count=2)
+    release_feedback(federation, "night")
+    wait_for_doctor(federation)
+    path = list_share_files(federation, "b", "d")[0]
+    path.unlink()
+    os.mkfifo(path)  # `open` blocks, as on a hung disk
+    check_part(federation, "night")
 
 
 def case_purge_removes_replicas(federation: Federation) -> None:

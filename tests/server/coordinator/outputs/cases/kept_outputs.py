@@ -11,6 +11,7 @@ from feedback_support import (
     TOTAL_SQL,
     approve_report,
     check_part,
+    fetch_part,
     load_loans,
     release_feedback,
     start_nodes,
@@ -166,6 +167,13 @@ def case_departure_with_waiting_part(federation: Federation) -> None:
     check_part(federation, "night")
 
 
+def wait_for_departure(federation: Federation, members: str) -> None:
+    # A node warns of its unused proxy for d when it restarts its services under the policy without d.
+    log_paths = [federation.state_directory / f"{name}/worker1.log" for name in members]
+    has_left = wait_until(lambda: all("proxies.d: " in path.read_text() for path in log_paths), 120)
+    check_condition(has_left, "all workers to run the new policy", "a timeout")
+
+
 def case_part_of_departed_owner(federation: Federation) -> None:
     """An owner that has left fetches its part, also after a restart."""
     start_register(federation)
@@ -174,10 +182,7 @@ def case_part_of_departed_owner(federation: Federation) -> None:
     for name in "abc":
         result = federation.run_command("policy", "accept", policy_file, "--timeout=90", organization=name)
         check_success(result, f"`policy accept` at {name}")
-    # A node warns of its unused proxy for d when it restarts its services under that policy.
-    log_paths = [federation.state_directory / f"{name}/worker1.log" for name in "abc"]
-    has_left = wait_until(lambda: all("proxies.d: " in path.read_text() for path in log_paths), 120)
-    check_condition(has_left, "all workers to run the new policy", "a timeout")
+    wait_for_departure(federation, "abc")
     check_part(federation, "night")
     federation.control_nodes("restart", "d/coordinator")
     check_part(federation, "night")
@@ -185,6 +190,23 @@ def case_part_of_departed_owner(federation: Federation) -> None:
         "fetch", "night", "feedback", "--format=csv", "--timeout=90", organization="b"
     )
     check_condition({row[0] for row in result.parse_rows()} == {"b"}, "only the rows of b", result)
+
+
+def case_part_of_departed_owner_after_replacement(federation: Federation) -> None:
+    """An owner that has left fetches its part after the standby party has replaced a party."""
+    write_policy(federation, "abcde", STANDBY_KEYS)
+    start_register(federation)
+    release_feedback(federation, "night")
+    policy_file = write_policy(federation, "abce", STANDBY_KEYS, owners="bc")
+    for name in "abce":
+        result = federation.run_command("policy", "accept", policy_file, "--timeout=90", organization=name)
+        check_success(result, f"`policy accept` at {name}")
+    wait_for_departure(federation, "abce")
+    wait_for_event(federation, "e/coordinator", "standby_party_ready")
+    federation.control_nodes("kill", "c")
+    wait_for_event(federation, "e/coordinator", "party_replaced")
+    check_part(federation, "night", "b")
+    check_success(fetch_part(federation, "night", "d", timeout_seconds=20), "`fetch` at d")
 
 
 def list_segment_names(federation: Federation) -> list[str]:
