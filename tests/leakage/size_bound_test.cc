@@ -92,9 +92,12 @@ TEST_F(PublishedSizeTest, SelectiveAndFailingFiltersPublishOnlyTheFloor) {
                                 "CASE WHEN amount > 1 THEN CAST(region AS INTEGER) > 0 END"})
     queries.push_back({fmt::format("q{}", queries.size()),
                        fmt::format("SELECT count(DISTINCT id) FROM sales WHERE {}", predicate)});
-  deployment_.GetClient("north").Approve({.queries = queries, .is_dry_run = true});
+  const ApprovalTerms terms{.allows_detail = true};  // the guard cannot judge two of the predicates
+  deployment_.GetClient("north").Approve({.queries = queries, .is_dry_run = true, .terms = terms});
   EXPECT_TRUE(ListBounds().empty());
-  const std::vector<ApprovalReport> reports = deployment_.GetClient("north").Approve({queries});
+  const std::vector<ApprovalReport> reports =
+      deployment_.GetClient("north").Approve({.queries = queries, .terms = terms});
+  EXPECT_THAT(reports, Each(Field(&ApprovalReport::is_approved, true)));
   EXPECT_THAT(reports.back().size_bounds, Contains(Field(&SizeBoundInfo::bound, kSizeBoundFloor)));
   EXPECT_GE(ListBounds().size(), 3U);
   EXPECT_THAT(ListBounds(), Each(kSizeBoundFloor));
