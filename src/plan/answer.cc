@@ -23,10 +23,11 @@ constexpr std::array<const char*, kOutputErrorPlaneCount> kErrorMessages = {
 constexpr const char* kInternalErrorMessage =
     "an owner's statement failed with an internal error; the log of the worker that ran it has the details";
 constexpr const char* kWithheldErrorMessage =
-    "the answer is withheld, since it could show values row by row: a group, the part of one that a FILTER "
-    "or a CASE selects, or the difference of its sums rests on a single row or customer of other owners; use "
-    "wider groups or a minimum such as HAVING count(*) >= 3 or count(DISTINCT customer) >= 3, or ask each "
-    "owner to run `tercet approve --allow-detail`";
+    "the answer is withheld, since it could show values row by row: a group, the part of one that a FILTER, "
+    "a CASE or a count of a column selects, or the difference of its sums rests on one customer or one row "
+    "of "
+    "other owners; use wider groups and conditions, remove groups of one customer with HAVING count(DISTINCT "
+    "key) >= 3 for each column in `keys`, or ask each owner to run `tercet approve --allow-detail`";
 
 const char* GetErrorMessage(uint64_t error_planes) {
   if (error_planes == kInternalErrorPlanes) return kInternalErrorMessage;

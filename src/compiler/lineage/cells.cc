@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "compiler/lineage/plain_forms.h"
 #include "plan/expression_traits.h"
@@ -29,8 +30,44 @@ std::vector<Summand> ListPlainSummands(const AggregateCall& call, const SummedRo
   return ListSummands(call, rows.definitions, rows.measures);
 }
 
+// A DOUBLE product is rounded in each row, so the sums under many factors would determine the rows' values.
+void CheckRoundedFactors(const Aggregate& aggregate, const SummedRows& rows) {
+  std::map<ColumnId, double> factors;
+  for (const AggregateCall& call : aggregate.calls) {
+    const Summand summand = ParseArgument(call, rows.definitions);
+    if (IsCount(call) || !summand.value || summand.factor == 1 || IsExactType(call.arguments[0]->type))
+      continue;
+    if (factors.emplace(summand.value->column, summand.factor).first->second != summand.factor) {
+      throw DetailError(
+          "it sums one column under several DOUBLE factors, whose rounding shows single values; multiply or "
+          "divide the sum instead");
+    }
+  }
+}
+
+// Checks the column that `call` reads. If it counts a nullable one, `summand`, its first, gets the condition
+// IS NOT NULL.
+void CheckArgumentColumn(const AggregateCall& call, const SummedRows& rows, const PlainFormChecker& checker,
+                         Summand& summand) {
+  const ExpressionPtr value = ParseArgument(call, rows.definitions).value;
+  if (!value || !IsColumn(value) || !rows.measures.contains(value->column)) return;
+  if (!IsCount(call)) return checker.CheckSummedColumn(value->column);
+  if (call.is_distinct) checker.CheckDistinctColumn(value->column);
+  if (checker.IsNullable(value->column))
+    summand.conditions.push_back(MakePredicate(Function::kIsNotNull, {value}));
+}
+
+// Whether `predicate`, one of a Division, holds in all `rows`.
+bool IsImplied(const ExpressionPtr& predicate, const ExpressionPtr& rows) {
+  const std::vector<ExpressionPtr> conjuncts = SplitConjunction(rows);
+  return std::ranges::all_of(SplitConjunction(predicate->arguments[0]), [&](const ExpressionPtr& conjunct) {
+    return ContainsEqual(conjuncts, conjunct);
+  });
+}
+
 void DivideRows(const Division& division, const ExpressionPtr& rows, std::vector<ExpressionPtr>& cells) {
-  const std::vector<ExpressionPtr>& predicates = division.predicates;
+  std::vector<ExpressionPtr> predicates = division.predicates;
+  std::erase_if(predicates, [&](const ExpressionPtr& predicate) { return IsImplied(predicate, rows); });
   if (predicates.size() > kMaxPredicateCount)
     throw DetailError(fmt::format("more than {} conditions divide its totals", kMaxPredicateCount));
   for (size_t results = 0; results < size_t{1} << predicates.size(); ++results) {
@@ -57,11 +94,16 @@ void AppendCells(const std::vector<Division>& divisions, std::vector<ExpressionP
 Cells ListCells(const Aggregate& aggregate, const SummedRows& rows, const Catalog& catalog,
                 const std::string& recipient) {
   std::vector<Summand> summands;
-  for (const AggregateCall& call : aggregate.calls)
+  std::vector<size_t> first_indexes;  // of each call's summands
+  for (const AggregateCall& call : aggregate.calls) {
+    first_indexes.push_back(summands.size());
     std::ranges::copy(ListPlainSummands(call, rows), std::back_inserter(summands));
+  }
   const ColumnSet summed_columns = GetPlainColumns(ListValues(summands));
   if (summed_columns.size() > kMaxCombinedValueCount)
     throw DetailError(fmt::format("it sums or averages more than {} columns", kMaxCombinedValueCount));
+
+  CheckRoundedFactors(aggregate, rows);
 
   PlainFormChecker checker(rows, summed_columns, catalog, recipient);
   checker.CheckRows();
@@ -77,6 +119,9 @@ Cells ListCells(const Aggregate& aggregate, const SummedRows& rows, const Catalo
     if (const auto column = checker.CheckTest(condition); column && summed_columns.contains(*column))
       summands.push_back({.conditions = {condition}, .value = MakeColumn(FindColumn(rows.plan, *column))});
   }
+
+  for (size_t index = 0; index < aggregate.calls.size(); ++index)
+    CheckArgumentColumn(aggregate.calls[index], rows, checker, summands[first_indexes[index]]);
 
   Cells cells{{MakeBoolean(true)}, !conditions.empty(), checker.GetUndeclaredKeys()};
   AppendCells(ListDivisions(summands), cells.predicates);

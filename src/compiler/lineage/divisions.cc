@@ -90,18 +90,27 @@ class DivisionLister {
     return conditions.size() == 1 ? conditions[0] : MakePredicate(Function::kOr, conditions);
   }
 
-  Division DivideRows(const std::vector<Term>& terms) const {
-    Division division{.is_nonzero = MakeBoolean(true)};
-    std::vector<ExpressionPtr> summed_tests;
-    for (const Term& term : terms) {
-      summed_tests.push_back(MakeSummedTest(term.value));
-      const std::vector<ExpressionPtr> conditions = ListConditions(term.value);
-      for (const ExpressionPtr& condition : conditions) {
-        if (conditions.size() > 1 && !IsConstant(condition))
-          FindOrAppend(division.predicates,
-                       MakePredicate(Function::kCoalesce, {condition, MakeBoolean(false)}));
-      }
+  // The conditions of all sums divide each sum, since two values can cancel wherever both are summed. Those
+  // of all counts divide the counts.
+  std::vector<ExpressionPtr> ListPredicates(bool is_count) const {
+    std::vector<ExpressionPtr> conditions;
+    for (const Summand& summand : summands_) {
+      if (is_count == !summand.value) FindOrAppend(conditions, CombineConditions(summand.conditions));
     }
+    std::vector<ExpressionPtr> predicates;
+    for (const ExpressionPtr& condition : conditions) {
+      if (conditions.size() > 1 && !IsConstant(condition))
+        predicates.push_back(MakePredicate(Function::kCoalesce, {condition, MakeBoolean(false)}));
+    }
+    return predicates;
+  }
+
+  Division DivideRows(const std::vector<Term>& terms) const {
+    Division division{.predicates = ListPredicates(/*is_count=*/!terms.front().value),
+                      .is_nonzero = MakeBoolean(true)};
+    std::vector<ExpressionPtr> summed_tests;
+    summed_tests.reserve(terms.size());
+    for (const Term& term : terms) summed_tests.push_back(MakeSummedTest(term.value));
     division.is_summed = JoinConjuncts(summed_tests);
     return division;
   }
@@ -128,10 +137,14 @@ class DivisionLister {
     division.value_count = terms.size();
     division.is_nonzero = MakePredicate(kNotEqual, {division.amount, MakeZero(type)});
     if (type != kDoubleType || terms.size() == 1) return;
-    // DOUBLE terms that cancel leave a rounding error.
+    // DOUBLE terms that cancel leave a rounding error, in proportion to their magnitudes.
     constexpr double kRelativeError = 1e-12;
-    const ExpressionPtr error = MakeFunction(
-        kMultiply, {MakeFunction(kAbs, {operands.front()}, type), MakeConstant(kRelativeError, type)}, type);
+    ExpressionPtr error;
+    for (const ExpressionPtr& operand : operands) {
+      const ExpressionPtr term_error = MakeFunction(
+          kMultiply, {MakeFunction(kAbs, {operand}, type), MakeConstant(kRelativeError, type)}, type);
+      error = error ? MakeFunction(kAdd, {error, term_error}, type) : term_error;
+    }
     division.is_nonzero = MakePredicate(kGreater, {MakeFunction(kAbs, {division.amount}, type), error});
   }
 

@@ -2,6 +2,7 @@
 //
 //   sum(x), sum(x) FILTER (p)     the total of x where p holds, and where it does not
 //   sum(x), sum(y)                those of x, y, x - y and x + y
+//   sum(x), sum(y) FILTER (p)     those four where p holds, and that of x where it does not
 #pragma once
 
 #include <vector>
@@ -16,7 +17,7 @@ inline constexpr size_t kMaxCombinedValueCount = 4;
 // The total of one amount. Each combination of the results of `predicates` is a *cell* with a total of its
 // own.
 struct Division {
-  std::vector<ExpressionPtr> predicates;  // never NULL
+  std::vector<ExpressionPtr> predicates;  // each is coalesce(condition, false)
   ExpressionPtr is_summed;                // the rows that the conditions of the sums admit
   ExpressionPtr is_nonzero;               // TRUE for a count
   ExpressionPtr amount;                   // null for a count

@@ -81,16 +81,25 @@ bool PlainFormChecker::HasDeclaredCustomers(ColumnId column) const {
   return !ListEntityColumns(catalog_, GetTable(column), GetTable(column).keys).empty();
 }
 
+bool PlainFormChecker::IsNullable(ColumnId column) const {
+  return GetTable(column).columns[origins_.at(column).column].is_nullable;
+}
+
+bool PlainFormChecker::IsDeclaredIdentifier(ColumnId column) const {
+  const TableDefinition& table = GetTable(column);
+  const size_t index = origins_.at(column).column;
+  // A `unique` key of a table without hidden columns is often a code, such as that of a sector.
+  return ListEntityColumns(catalog_, table, table.keys).contains(index) ||
+         (IsHidden(column) && ListEntityColumns(catalog_, table, table.unique_keys).contains(index));
+}
+
 PlainFormChecker::ColumnKind PlainFormChecker::GetKind(ColumnId column) const {
   if (key_copies_.contains(column) && GetKind(key_copies_.at(column)) != ColumnKind::kCategory)
     return ColumnKind::kIdentifier;
   if (!origins_.contains(column) || GetTable(column).is_public) return ColumnKind::kCategory;
   const TableDefinition& table = GetTable(column);
   const ColumnReference& origin = origins_.at(column);
-  // A `unique` key of a table without hidden columns is often a code, such as that of a sector.
-  if (ListEntityColumns(catalog_, table, table.keys).contains(origin.column) ||
-      (IsHidden(column) && ListEntityColumns(catalog_, table, table.unique_keys).contains(origin.column)))
-    return ColumnKind::kIdentifier;
+  if (IsDeclaredIdentifier(column)) return ColumnKind::kIdentifier;
   if (summed_columns_.contains(column)) return ColumnKind::kQuantity;
   const SqlType& type = table.columns[origin.column].type;
   if (IsTemporal(type) || HasFewValues(catalog_, origin, recipient_)) return ColumnKind::kCategory;
@@ -175,6 +184,12 @@ void PlainFormChecker::CheckJoin(const KeyMatch& match) {
 void PlainFormChecker::CheckRows() {
   if (rows_.has_computed_match)
     throw DetailError("an outer join or a subquery matches hidden rows other than by equal keys");
+  if (rows_.has_uncounted_customers) {
+    throw DetailError(
+        "a subquery reads a table whose `keys` name other customers than the column that it matches; join "
+        "that "
+        "table itself");
+  }
   for (const KeyMatch& match : rows_.matches) CheckJoin(match);
   std::vector<ExpressionPtr> conjuncts;
   for (const ExpressionPtr& conjunct : rows_.conjuncts)
@@ -190,6 +205,25 @@ void PlainFormChecker::CheckRows() {
       }
     }
   }
+}
+
+void PlainFormChecker::CheckSummedColumn(ColumnId column) const {
+  const TableDefinition& table = GetTable(column);
+  const size_t index = origins_.at(column).column;
+  if (IsDeclaredIdentifier(column) || IsOwnerColumn(table, index)) {
+    throw DetailError(
+        fmt::format("it sums or averages the key {}.{}, which can tell the members of each group", table.name,
+                    table.columns[index].name));
+  }
+}
+
+void PlainFormChecker::CheckDistinctColumn(ColumnId column) const {
+  if (IsDeclaredIdentifier(column)) return;
+  const TableDefinition& table = GetTable(column);
+  throw DetailError(fmt::format(
+      "it counts the distinct values of {}.{}, which is no identifier in `keys` or `unique`, so that one row "
+      "with a rare value marks its group",
+      table.name, table.columns[origins_.at(column).column].name));
 }
 
 void PlainFormChecker::CheckLabel(const ExpressionPtr& label) {

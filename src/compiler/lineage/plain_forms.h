@@ -3,7 +3,7 @@
 //
 //   category     a time, or few values       a label, a key, and any comparisons with constants
 //   quantity     another number, or summed   one comparison by order, or with 0; a key unless it is summed
-//   identifier   a declared key, or a name   a key
+//   identifier   a declared key, or a name   a key; if it is declared, the argument of a distinct count
 //
 // Any column may be tested for NULL. A column that a join looks up in a table without hidden columns depends
 // on the join's key. The recipient could have stored any expression of such columns, so all are permitted.
@@ -26,9 +26,15 @@ class PlainFormChecker {
 
   // Checks the joins and the filters. It must precede the other checks.
   void CheckRows();
+  // Checks a hidden column that a call sums or averages.
+  void CheckSummedColumn(ColumnId column) const;
+  // Checks a hidden column whose distinct values a call counts.
+  void CheckDistinctColumn(ColumnId column) const;
   void CheckLabel(const ExpressionPtr& label);
   // Returns the hidden column on which `test` depends.
   std::optional<ColumnId> CheckTest(const ExpressionPtr& test);
+
+  bool IsNullable(ColumnId column) const;
 
   // The hidden columns that the checked forms use as they would a customer's ID, whether or not it is one.
   const ColumnSet& GetUndeclaredKeys() const { return undeclared_keys_; }
@@ -47,6 +53,7 @@ class PlainFormChecker {
   bool IsHidden(ColumnId column) const;
   const TableDefinition& GetTable(ColumnId column) const;
   bool HasDeclaredCustomers(ColumnId column) const;
+  bool IsDeclaredIdentifier(ColumnId column) const;
   ColumnKind GetKind(ColumnId column) const;
   [[noreturn]] void RefuseColumn(ColumnId column, std::string_view use) const;
   // The hidden column that `value` is, apart from widening casts and the period of a time.

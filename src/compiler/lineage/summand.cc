@@ -27,6 +27,15 @@ ExpressionPtr FindScaledOperand(const ExpressionPtr& expression, const Substitut
   return is_product && IsFactor(ResolveColumn(arguments[0], definitions)) ? arguments[1] : nullptr;
 }
 
+// The magnitude by which `product` scales `operand`, the result of FindScaledOperand.
+double GetFactor(const ExpressionPtr& product, const ExpressionPtr& operand,
+                 const Substitution& definitions) {
+  if (product->arguments.size() == 1) return 1;
+  const ExpressionPtr& constant = product->arguments[product->arguments[0] == operand ? 1 : 0];
+  const double magnitude = std::abs(FindLiteralNumber(ResolveColumn(constant, definitions)).value_or(1));
+  return product->function == Function::kDivide ? 1 / magnitude : magnitude;
+}
+
 bool IsNumberCast(const ExpressionPtr& expression) {
   return expression->kind == ExpressionKind::kCast && expression->function != Function::kTry &&
          IsNumberType(expression->type);
@@ -104,6 +113,7 @@ Summand ParseSummand(const ExpressionPtr& expression, const Substitution& defini
     } else if (const ExpressionPtr operand = FindScaledOperand(value, definitions);
                operand && !summand.is_scaled) {
       summand.is_scaled = true;
+      summand.factor = GetFactor(value, operand, definitions);
       summand.value = operand;
     } else {
       summand.value = value;

@@ -19,6 +19,7 @@ struct Summand {
   std::vector<ExpressionPtr> conditions;  // conjuncts, the outermost first
   ExpressionPtr value;                    // null for a constant, whose sum counts rows
   bool is_scaled = false;
+  double factor = 1;  // the magnitude by which `value` is scaled
   bool has_zero_default = false;
   // The first `conditions`, which give NULL where they fail. The others give 0.
   size_t null_condition_count = 0;

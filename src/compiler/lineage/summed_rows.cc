@@ -116,6 +116,12 @@ class RowTracer {
     SummedRows left = TracePlan(plan->inputs[0]);
     SummedRows right = TracePlan(plan->inputs[1]);
     const EquiJoinKeys keys = GetEquiJoinKeys(join.condition, left.plan, right.plan);
+    const bool outputs_right = join.type == JoinType::kInner || join.type == JoinType::kLeft;
+    if (!outputs_right && join.type != JoinType::kAnti) {
+      PlanPtr subquery = plan->inputs[1];
+      const std::optional<ColumnSet> customers = AddCustomerColumns(subquery, keys.right);
+      left.has_uncounted_customers |= !customers || !customers->empty();
+    }
     if (join.type == JoinType::kInner || (join.type == JoinType::kLeft && right.sources.empty())) {
       if (!IsUnique(right, keys.right)) RepeatRows(left, keys.left, right);
       if (!IsUnique(left, keys.left)) RepeatRows(right, keys.right, left);
@@ -129,6 +135,8 @@ class RowTracer {
     } else if (join.type == JoinType::kFull || !right.sources.empty()) {
       throw DetailError("an outer join or a subquery can test the absence of a hidden row");
     }
+    if (left.sources.empty()) CountCustomers(left, keys.left, right);
+    if (right.sources.empty() && outputs_right) CountCustomers(right, keys.right, left);
     std::ranges::copy(right.matches, std::back_inserter(left.matches));
     if (!left.sources.empty()) left.matches.push_back(MakeKeyMatch(keys.left, keys.right, right));
     if (!right.sources.empty()) left.matches.push_back(MakeKeyMatch(keys.right, keys.left, left));
@@ -138,10 +146,48 @@ class RowTracer {
     std::ranges::copy(right.conjuncts, std::back_inserter(left.conjuncts));
     AppendOtherConjuncts(join, keys, right.plan, left);
     left.has_computed_match |= right.has_computed_match;
+    left.has_uncounted_customers |= right.has_uncounted_customers;
     left.hidden_columns.merge(right.hidden_columns);
     left.measures.merge(right.measures);
     left.definitions.merge(right.definitions);
     return left;
+  }
+
+  // Makes `plan` output the entity columns that its private tables declare in `keys`, and returns those that
+  // are not in `join_key`. std::nullopt if it cannot output one.
+  std::optional<ColumnSet> AddCustomerColumns(PlanPtr& plan, const std::vector<ExpressionPtr>& join_key) {
+    const Catalog& catalog = analyzer_.GetCatalog();
+    ColumnSet customers;
+    std::set<ColumnReference> visited;
+    for (const PlanPtr& node : ListNodes(plan)) {
+      const auto* scan = node->GetIf<Scan>();
+      if (scan == nullptr) continue;
+      const TableDefinition& table = catalog.federation.tables.at(scan->table);
+      if (table.is_public) continue;
+      for (const size_t column : ListEntityColumns(catalog, table, table.keys)) {
+        const ColumnReference reference{table.name, column};
+        const auto extended = AddEntityColumn(plan, {reference}, catalog.federation, next_id_);
+        if (!extended || !visited.insert(reference).second) return std::nullopt;
+        plan = extended->plan;
+        customers.insert(extended->column.id);
+      }
+    }
+    for (const ExpressionPtr& key : join_key) {
+      if (const ExpressionPtr value = StripLosslessCasts(key); IsColumn(value))
+        customers.erase(value->column);
+    }
+    return customers;
+  }
+
+  // Each cell of `rows` also needs two of the customers of `lookup`, which has no hidden rows and is joined
+  // by its `key`.
+  void CountCustomers(SummedRows& lookup, const std::vector<ExpressionPtr>& key, SummedRows& rows) {
+    std::optional<ColumnSet> customers = AddCustomerColumns(lookup.plan, key);
+    rows.has_uncounted_customers |= !customers;
+    if (!customers) return;
+    const auto driver =
+        std::ranges::find_if(rows.sources, [](const HiddenSource& source) { return !source.row_key; });
+    (driver == rows.sources.end() ? rows.sources.front() : *driver).entity_columns.merge(*customers);
   }
 
   bool IsUnique(const SummedRows& rows, const std::vector<ExpressionPtr>& key) {

@@ -45,6 +45,7 @@ struct SummedRows {
   Substitution definitions;              // of the projections above the sources
   std::vector<KeyMatch> matches;         // the lower joins first
   bool has_computed_match = false;       // an outer join or a subquery has another condition on these rows
+  bool has_uncounted_customers = false;  // a joined table or a subquery has `keys` that no source counts
 };
 
 // The scans of `hidden_tables` in the tree `plan`, by table name.
