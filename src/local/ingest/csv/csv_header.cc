@@ -252,17 +252,21 @@ class HeaderReader {
   }
 
   // Whether the first of `lines` are too regular for a title, whatever their columns: three have equally many
-  // fields and at least three values, or five have a number in the same field.
+  // fields and at least three values, twelve have two values, or five have a number in the same field, which
+  // a unit may follow.
   bool StartsTable(std::span<const CsvExcerpt> lines, const std::string& separator) const {
     const size_t field_count = TryParse(lines[0].text, separator).fields.size();
     size_t filled_line_count = 0;
+    size_t pair_line_count = 0;
     std::vector<size_t> number_counts(field_count);
     for (const CsvExcerpt& line : lines) {
       const CsvRecord record = TryParse(line.text, separator);
       if (record.fields.size() != field_count) break;
       if (CountFilledFields(record) >= 3 && ++filled_line_count == 3) return true;
+      if (CountFilledFields(record) >= 2 && ++pair_line_count == 12) return true;
       for (size_t index = 0; index < field_count; ++index) {
-        const std::string_view text = record.fields[index].text;
+        std::string_view text = record.fields[index].text;
+        if (field_count > 1) text = text.substr(0, text.find(' '));
         const bool is_number = !text.empty() &&
                                text.find_first_not_of("0123456789.,-/") == std::string_view::npos &&
                                text.find_first_of("0123456789") != std::string_view::npos;

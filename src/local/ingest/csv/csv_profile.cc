@@ -46,11 +46,13 @@ bool AddValue(ColumnProfile& profile, const CsvColumn& column, std::string_view 
   return profile.fitting_spellings != 0;
 }
 
-// A name may end like the label of a group, so that row must also lack a value or follow one of the group.
-bool HasSubtotalLabel(const CsvRecord& record, std::string_view text, std::string_view previous_row) {
-  const std::string_view group = GetSubtotalGroup(text);
-  return IsSubtotalLabel(text) || (!group.empty() && (previous_row.find(group) != std::string_view::npos ||
-                                                      std::ranges::any_of(record.fields, IsBlankField)));
+// In an ignored field, "GROUP Total" counts only if `record` has an empty field or `previous_row` has GROUP.
+bool HasSubtotalLabel(const CsvRecord& record, std::string_view text, std::string_view previous_row,
+                      bool is_ignored) {
+  const std::optional<std::string_view> group = GetSubtotalGroup(text);
+  return IsSubtotalLabel(text) ||
+         (group && (!is_ignored || previous_row.find(*group) != std::string_view::npos ||
+                    std::ranges::any_of(record.fields, IsBlankField)));
 }
 
 // Whether `text` is a number only with a decimal comma.
@@ -116,16 +118,17 @@ void CsvProfile::AddRecords(const CsvColumns& csv_columns, const CsvHeader& head
     const std::string_view previous_row = recent_rows[(row_count - 1) % kLastRowCount].second;
     recent_rows[row_count++ % kLastRowCount] = {record.line_number, record.text};
     const bool is_marked = marked_rows.AddRow(csv_columns.GetFormat(), record);
+    const bool is_single_line = parser.GetNextLineNumber() <= record.line_number + 1;
     for (size_t index = 0; index < feature_logs.size(); ++index) {
+      if (is_single_line) feature_logs[index].features |= MakeFeatureSet(CsvFeature::kSingleLineRow);
       const std::string_view field_text = record.fields[index].text;
-      if (HasSubtotalLabel(record, field_text, previous_row))
+      if (HasSubtotalLabel(record, field_text, previous_row, is_ignored[index]))
         feature_logs[index].AddFeatures(MakeFeatureSet(CsvFeature::kTotal), record.line_number, field_text);
       if (is_ignored[index] && HasDecimalComma(field_text))
         feature_logs[index].AddFeatures(MakeFeatureSet(CsvFeature::kDecimalComma), record.line_number, "");
     }
     // Stray quotes also merge rows in a field that is no text of the table.
-    for (size_t index = 0; parser.GetNextLineNumber() > record.line_number + 1 && index < feature_logs.size();
-         ++index)
+    for (size_t index = 0; !is_single_line && index < feature_logs.size(); ++index)
       feature_logs[index].AddFeatures(ClassifyQuotes(csv_columns, header, record, record.fields[index]),
                                       record.line_number, "");
     for (size_t index = 0; index < columns.size(); ++index) {

@@ -52,7 +52,7 @@ bool HasSpaceAfterEachSeparator(std::string_view text, const std::string& separa
 }
 
 // Of the quoted `text` in `record`, which has several lines. No single line refutes that the others are rows.
-CsvFeature ClassifyLines(const CsvColumns& columns, const CsvHeader& header, const CsvRecord& record,
+FeatureSet ClassifyLines(const CsvColumns& columns, const CsvHeader& header, const CsvRecord& record,
                          std::string_view text) {
   const LineCounts counts = CountLines(columns, record);
   const bool is_prose = !header.is_padded && counts.spaced_count > 0 &&
@@ -61,10 +61,14 @@ CsvFeature ClassifyLines(const CsvColumns& columns, const CsvHeader& header, con
   const bool is_text = is_prose || text.find('"') != std::string_view::npos;
   const bool has_many_rows = counts.row_count >= (columns.GetLayout().field_count > 1 ? 3 : 10) &&
                              2 * counts.row_count >= counts.line_count;
-  if (counts.typed_row_count >= 5 || (has_many_rows && (!is_text || counts.row_count >= 50)))
-    return counts.has_irregular_end || !counts.shares_line_break ? kIrregularQuotedRows : kManyQuotedRows;
-  return counts.row_count == counts.line_count && counts.shares_line_break && !is_text ? kQuotedRows
-                                                                                       : kCertainQuotes;
+  if (counts.typed_row_count >= 5 || (has_many_rows && (!is_text || counts.row_count >= 50))) {
+    const bool is_irregular = counts.has_irregular_end || !counts.shares_line_break;
+    return MakeFeatureSet(is_irregular ? kIrregularQuotedRows : kManyQuotedRows) |
+           (counts.typed_row_count >= 5 ? MakeFeatureSet(kQuotedTypedRows) : 0);
+  }
+  return MakeFeatureSet(counts.row_count == counts.line_count && counts.shares_line_break && !is_text
+                            ? kQuotedRows
+                            : kCertainQuotes);
 }
 
 }  // namespace
@@ -77,7 +81,7 @@ FeatureSet ClassifyQuotes(const CsvColumns& columns, const CsvHeader& header, co
   if (!is_quoted || header.is_quoted || !format.quote.empty() ||
       (!format.escape.empty() && format.escape != "none"))
     return 0;
-  if (CountLineBreaks(text) > 0) return MakeFeatureSet(ClassifyLines(columns, header, record, text));
+  if (CountLineBreaks(text) > 0) return ClassifyLines(columns, header, record, text);
   if (text.find('"') != std::string_view::npos) return MakeFeatureSet(kCertainQuotes);
   // Exporters without quoting avoid the separators that are common in texts, except SQL clients.
   const std::string& separator = columns.GetLayout().dialect.separator;

@@ -92,6 +92,11 @@ void FeatureLog::AddFeatures(FeatureSet added_features, uint64_t line_number, st
   for (FeatureSet rest = added_features & ~features; rest != 0; rest &= rest - 1)
     first_occurrences[std::countr_zero(rest)] = {line_number, fmt::format("{:.100}", text)};
   features |= added_features;
+  constexpr FeatureSet kMergedRows = MakeFeatureSet(kQuotedTypedRows, kSingleLineRow);
+  if ((features & (kMergedRows | MakeFeatureSet(kManyQuotedRows))) == kMergedRows) {
+    first_occurrences[static_cast<int>(kManyQuotedRows)] = GetOccurrence(kQuotedTypedRows);
+    features |= MakeFeatureSet(kManyQuotedRows);
+  }
 }
 
 void FeatureLog::AppendLog(const FeatureLog& other, uint64_t line_offset) {

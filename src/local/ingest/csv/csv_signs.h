@@ -35,6 +35,9 @@ enum class CsvFeature {
   // Likewise, but a line with one of the quotes is no row, or the enclosed line breaks are of another kind.
   // Two are kCertainQuotes.
   kIrregularQuotedRows,
+  // A value encloses five rows with valid numbers or dates. Beside kSingleLineRow, that is kManyQuotedRows.
+  kQuotedTypedRows,
+  kSingleLineRow,
   kCertainQuotes,  // which no exporter without quoting can have written
   kDecimalComma,   // in a field that the table lacks
   // Of a row.

@@ -12,6 +12,9 @@ namespace {
 constexpr double kMaxRelativeRoundingError = 0.02;
 // A file with subtotals of several levels has each amount that many times.
 constexpr int kMaxLevelCount = 4;
+constexpr size_t kMaxOpenGroupCount = 4;
+constexpr size_t kMaxSampleSize = 512;
+constexpr uint64_t kMaxStepSampleSize = 64;
 
 double GetMagnitude(__int128 number) {
   const auto narrow = static_cast<int64_t>(number);  // its conversion needs no library call
@@ -20,6 +23,11 @@ double GetMagnitude(__int128 number) {
 
 NumberSum MakeSum(__int128 number) {
   return {static_cast<unsigned __int128>(number), GetMagnitude(number), number != 0 ? 1U : 0U};
+}
+
+uint64_t UpdateStep(uint64_t step, __int128 number) {
+  if (step == 1) return 1;
+  return std::gcd(step, static_cast<uint64_t>(number < 0 ? -static_cast<unsigned __int128>(number) : number));
 }
 
 bool IsDominant(const SumProfile::Candidate& candidate) {
@@ -39,8 +47,12 @@ bool IsTotalWord(std::string_view word) {
          });
 }
 
-// In its first or its last word.
+// In its first or its last word, or after an initial "Sub " or "Grand ".
 [[gnu::flatten]] bool HasTotalWord(std::string_view text) {
+  for (const std::string_view prefix : {"sub ", "sub-", "grand "}) {
+    if (std::ranges::equal(text.substr(0, prefix.size()), prefix, {}, ConvertLetterToLowerCase))
+      text.remove_prefix(prefix.size());
+  }
   const auto first = std::ranges::find_if(text, IsLetter);
   if (first == text.end()) return false;
   const auto first_end = std::find_if_not(first, text.end(), IsLetter);
@@ -64,6 +76,10 @@ struct Evidence {
     const __int128 expected = static_cast<__int128>(sum.value) / level_count;
     const auto count = static_cast<double>(summand_count);
     if (number == 0 || summand_count == 0) return;
+    // CompareSum allows a relative error, which for large integers such as hashes covers all small summands.
+    const double integer_error =
+        GetMagnitude(static_cast<__int128>((MakeSum(number) - MakeSum(expected)).value));
+    if (type != kDoubleType && type.scale == 0 && integer_error > (count + 1) / 2) return;
     match = CompareSum(number, expected, count, type);
     const double error = std::abs(static_cast<double>(number) - static_cast<double>(expected));
     is_exact = match > SumMatch::kRounded || error == 0;
@@ -103,14 +119,19 @@ class TotalFinder {
 
   void FindUnmarkedTotals() {
     for (const SumProfile::Candidate& candidate : profile_.candidates) {
-      if (Evidence(candidate.number, candidate.sum_above, type_, profile_.step).IsConclusive() ||
+      if (CompareGroup(candidate.number, {candidate.sum_above, candidate.step_above}).IsConclusive() ||
           IsGrandTotal(candidate.number))
         AddLine(candidate.line_number);
     }
-    // Small summands reach almost any number on their way.
-    Evidence evidence(profile_.candidates[0].number, profile_.first_group, type_, profile_.step);
-    evidence.odds /= static_cast<double>(std::max<uint64_t>(evidence.summand_count, 1));
-    if (evidence.IsConclusive() && evidence.odds >= 1000) AddLine(profile_.candidates[0].line_number);
+    for (const auto& [line_number, number, group] : profile_.groups.trailing_subtotals) {
+      if (CompareGroup(number, group).IsConclusive()) AddLine(line_number);
+    }
+    for (const auto& [line_number, number, group] : profile_.groups.leading_subtotals) {
+      Evidence evidence = CompareGroup(number, group);
+      // Small summands reach almost any number on their way.
+      evidence.odds /= static_cast<double>(evidence.summand_count);
+      if (evidence.IsConclusive() && evidence.odds >= 1000) AddLine(line_number);
+    }
     const auto [min, negated_max] = profile_.minima;
     if (IsGrandTotal(min.first)) AddLine(min.second);
     if (IsGrandTotal(-negated_max.first)) AddLine(negated_max.second);
@@ -128,7 +149,11 @@ class TotalFinder {
     for (size_t index = 0; index + (has_all_rows ? 0 : 1) < rows.size(); ++index) {
       bool is_sum = false;
       for (const NumberSum& sum : ListSummedRanges(rows, index)) {
-        Evidence evidence(rows[index].number, sum, type_, profile_.step);
+        const bool is_sum_above = sum.value == rows[index].sum_above.value;
+        Evidence evidence = is_label
+                                ? Evidence(rows[index].number, sum, type_, profile_.step)
+                                : CompareGroup(rows[index].number,
+                                               {sum, is_sum_above ? rows[index].step_above : profile_.step});
         if (evidence.match == SumMatch::kNone) continue;
         is_sum = true;
         if (evidence.summand_count < 2) continue;
@@ -150,6 +175,22 @@ class TotalFinder {
  private:
   void AddLine(uint64_t line_number) {
     if (first_line_number_ == 0 || line_number < first_line_number_) first_line_number_ = line_number;
+  }
+
+  // A number that many other rows have, such as a price, is as likely as its frequency shows.
+  Evidence CompareGroup(__int128 number, const GroupTracker::Group& group) const {
+    Evidence evidence(number, group.sum, type_, group.step);
+    const GroupTracker& groups = profile_.groups;
+    const auto count_subtotals = [&](const auto& subtotals) {
+      return std::ranges::count(subtotals, number, &GroupTracker::Subtotal::number);
+    };
+    const auto repeat_count =
+        std::ranges::count(groups.first_numbers, number) -
+        std::max(count_subtotals(groups.trailing_subtotals), count_subtotals(groups.leading_subtotals));
+    if (repeat_count >= kMaxLevelCount)
+      evidence.odds = std::min(evidence.odds, static_cast<double>(groups.first_numbers.size()) /
+                                                  static_cast<double>(repeat_count));
+    return evidence;
   }
 
   bool IsGrandTotal(__int128 number) const {
@@ -210,24 +251,61 @@ bool MarkedRows::HasLine(uint64_t line_number) const {
       line_numbers, [&](const auto& lines) { return std::ranges::binary_search(lines, line_number); });
 }
 
+void GroupTracker::Group::AddNumber(__int128 number) {
+  if (sum.nonzero_count < kMaxStepSampleSize) step = UpdateStep(step, number);
+  sum = sum + MakeSum(number);
+}
+
+void GroupTracker::AddNumber(__int128 number, uint64_t line_number) {
+  if (first_numbers.size() < kMaxSampleSize) first_numbers.push_back(number);
+  const auto is_sum_of = [](__int128 total, const Group& group) {
+    return group.sum.value == static_cast<unsigned __int128>(total);
+  };
+  const auto keep_subtotal = [](std::vector<Subtotal>& subtotals, const Subtotal& subtotal) {
+    if (subtotal.group.sum.nonzero_count > 1 && subtotals.size() < kMaxSampleSize)
+      subtotals.push_back(subtotal);
+  };
+  bool has_match = false;
+  for (Group& group : open_groups) {
+    if (is_sum_of(number, group)) {
+      keep_subtotal(trailing_subtotals, {line_number, number, group});
+      has_match = true;
+    }
+    group.AddNumber(number);
+  }
+  // The earlier groups stay open, since a match may be a coincidence, such as two equal amounts.
+  if (has_match) open_groups.emplace_back();
+  if (open_groups.size() > kMaxOpenGroupCount) open_groups.erase(open_groups.begin());
+  if (open_subtotal.number == 0) {
+    open_subtotal = {line_number, number, {}};
+    return;
+  }
+  open_subtotal.group.AddNumber(number);
+  if (!is_sum_of(open_subtotal.number, open_subtotal.group)) return;
+  keep_subtotal(leading_subtotals, open_subtotal);
+  open_subtotal = {};
+}
+
 void SumProfile::AddNumber(__int128 number, uint64_t line_number, bool is_marked) {
-  const Candidate candidate{line_number, number, sum};
+  const Candidate candidate{line_number, number, sum, step};
   if (number != 0 && (is_marked || IsDominant(candidate))) candidates.push_back(candidate);
   sum = sum + MakeSum(number);
-  if (number != 0 && first_group.nonzero_count == 0 && sum.value == 2 * MakeSum(candidates[0].number).value)
-    first_group = sum - MakeSum(candidates[0].number);
-  if (step != 1)
-    step =
-        std::gcd(step, static_cast<uint64_t>(number < 0 ? -static_cast<unsigned __int128>(number) : number));
+  if (number != 0) groups.AddNumber(number, line_number);
+  step = UpdateStep(step, number);
   minima = {std::min(minima[0], {number, line_number}), std::min(minima[1], {-number, line_number})};
 }
 
 void SumProfile::AppendProfile(const SumProfile& other, uint64_t line_offset, const MarkedRows& marked_rows) {
-  for (const auto& [line_number, number, sum_above] : other.candidates) {
-    const Candidate candidate{line_number + line_offset, number, sum + sum_above};
+  for (const auto& [line_number, number, sum_above, step_above] : other.candidates) {
+    const Candidate candidate{line_number + line_offset, number, sum + sum_above, std::gcd(step, step_above)};
     if (IsDominant(candidate) || marked_rows.HasLine(candidate.line_number)) candidates.push_back(candidate);
   }
-  if (sum.nonzero_count == 0) first_group = other.first_group;
+  if (sum.nonzero_count == 0) {
+    groups = other.groups;
+    for (auto* subtotals : {&groups.trailing_subtotals, &groups.leading_subtotals}) {
+      for (GroupTracker::Subtotal& subtotal : *subtotals) subtotal.line_number += line_offset;
+    }
+  }
   sum = sum + other.sum;
   step = std::gcd(step, other.step);
   for (const size_t side : {0, 1})
@@ -277,11 +355,11 @@ bool IsSubtotalLabel(std::string_view text) {
   return std::ranges::count(kLabels, label) > 0;
 }
 
-std::string_view GetSubtotalGroup(std::string_view text) {
+std::optional<std::string_view> GetSubtotalGroup(std::string_view text) {
   for (const std::string_view suffix : {" Total", " Ergebnis"}) {
     if (text.ends_with(suffix)) return text.substr(0, text.size() - suffix.size());
   }
-  return {};
+  return std::nullopt;
 }
 
 }  // namespace tercet

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -41,12 +42,38 @@ struct MarkedRows {
   std::array<std::vector<uint64_t>, kMarkCount> line_numbers;  // ascending
 };
 
+// Follows groups with exact subtotals from a column's first number on. A match that is too weak to refuse the
+// file still shows where the next group starts.
+struct GroupTracker {
+  struct Group {
+    void AddNumber(__int128 number);
+
+    NumberSum sum;
+    uint64_t step = 0;  // the greatest common divisor of its first numbers
+  };
+  struct Subtotal {
+    uint64_t line_number = 0;
+    __int128 number = 0;
+    Group group;
+  };
+
+  // `number` is not zero.
+  void AddNumber(__int128 number, uint64_t line_number);
+
+  std::vector<Group> open_groups{1};  // from the first number, and from each of the latest matches
+  Subtotal open_subtotal;             // the number above the current group, or 0 between groups
+  std::vector<Subtotal> trailing_subtotals;
+  std::vector<Subtotal> leading_subtotals;
+  std::vector<__int128> first_numbers;
+};
+
 // The sum of a column's numbers, and those that may be a sum of others.
 struct SumProfile {
   struct Candidate {
     uint64_t line_number;
     __int128 number;
     NumberSum sum_above;
+    uint64_t step_above;
   };
 
   // `is_marked` is the result of MarkedRows::AddRow.
@@ -55,8 +82,8 @@ struct SumProfile {
   void AppendProfile(const SumProfile& other, uint64_t line_offset, const MarkedRows& marked_rows);
 
   NumberSum sum;
-  NumberSum first_group;  // the numbers below the first that add up to it, if they are in its part
-  uint64_t step = 0;      // the greatest common divisor of the numbers' lower 64 bits
+  GroupTracker groups;  // of the part that has the first non-zero number
+  uint64_t step = 0;    // the greatest common divisor of the numbers' lower 64 bits
   // The minimum of the numbers and of their negations, each with the first line that has it.
   std::array<std::pair<__int128, uint64_t>, 2> minima{{{INT64_MAX, 0}, {INT64_MAX, 0}}};
   // Those of marked rows, and those as large as all above together, of which there are at most a few hundred.
@@ -76,7 +103,7 @@ uint64_t FindTotalRow(const SumProfile& profile, const MarkedRows& marked_rows, 
 
 // Whether `text` names a subtotal or grand total, whatever the row's numbers.
 bool IsSubtotalLabel(std::string_view text);
-// Of the label "GROUP Total", as Excel writes it. Empty for another text.
-std::string_view GetSubtotalGroup(std::string_view text);
+// Of the label "GROUP Total", as Excel writes it. nullopt for another text.
+std::optional<std::string_view> GetSubtotalGroup(std::string_view text);
 
 }  // namespace tercet

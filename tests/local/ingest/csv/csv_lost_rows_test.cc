@@ -42,6 +42,20 @@ TEST(CsvLostRowsTest, RefusesAStrayQuoteInARowWithASurplusField) {
               HasSubstr("line 2 opens a quote"));
 }
 
+TEST(CsvLostRowsTest, RefusesTwoPairsOfStrayQuotesAroundTypedRows) {
+  const std::string rows = RepeatRow("Town,{}.25\n", 9);
+  const std::string quoted_rows = "\"Alder, Inc,1.50\n" + rows + "Birch\",2.50\n";
+  EXPECT_THAT(ReadCsv(kAmount, "name,amount\n" + quoted_rows + quoted_rows + rows),
+              HasSubstr("line 2 opens a quote"));
+}
+
+TEST(CsvLostRowsTest, RefusesAnEarlierExportOfTwoColumnsWithoutPlainNumbers) {
+  for (const std::string& rows : {RepeatRow("Bo;{},5 EUR\n", 5), RepeatRow("K{};York\n", 11)}) {
+    EXPECT_THAT(ReadCsv(kAmount, "Kunde;Wert\n" + rows + "name,amount\nAlder,5\n"),
+                HasSubstr("line 1 starts a table above the header"));
+  }
+}
+
 TEST(CsvLostRowsTest, RefusesAnEarlierExportAboveTheHeader) {
   const std::string columns = "id INTEGER, name VARCHAR, rating VARCHAR";
   const std::string last_export = "branch,id,name,city,segment,rating\nNorth,41,Ann,York,retail,B\n";

@@ -103,10 +103,58 @@ TEST(CsvTotalsTest, RefusesATotalOfSmallNumbers) {
               HasSubstr("line 4 looks like a total"));
 }
 
+TEST(CsvTotalsTest, RefusesAGroupTotalLabelInAStoredColumnWhateverItsNumber) {
+  const std::string rows = Group("East", 12).rows;
+  for (const std::string total :
+       {"x,North Total,31234.11\n", "x,Nord Ergebnis,9\n", "x,Seguro Total,12.50\n"}) {
+    ExpectRefusedTotal("", total, rows);
+    ExpectRefusedTotal(rows, total, rows);
+    ExpectRefusedTotal(rows, total, "x,South Total,6\n");
+  }
+}
+
+TEST(CsvTotalsTest, RefusesSubtotalsAfterSmallGroups) {
+  const Group north("North", 12);
+  const std::string total = FormatTotal("North,ALL", north.cents);
+  for (const int row_count : {1, 2}) {
+    const Group east("East", row_count);
+    const std::string first_total = FormatTotal("East,ALL", east.cents);
+    ExpectRefusedTotal(east.rows + first_total + north.rows, total, Group("South", 15).rows);
+    ExpectRefusedTotal(first_total + east.rows, total, north.rows + Group("South", 15).rows);
+  }
+  ExpectRefusedTotal("East,a,5.01\nEast,ALL,5.01\nNorth,a,7.00\nNorth,b,7.00\n" + north.rows,
+                     FormatTotal("North,ALL", north.cents + 1400), Group("South", 15).rows);
+  const Group signed_group("North", 12, true);
+  ExpectRefusedTotal(signed_group.rows, FormatTotal("North,Sub Total North", signed_group.cents), north.rows);
+}
+
+TEST(CsvTotalsTest, RefusesTheSubtotalsOfIdenticalGroups) {
+  const Group north("North", 5);
+  const std::string total = FormatTotal("North,ALL", north.cents);
+  std::string later_groups;
+  for (int count = 0; count < 11; ++count) later_groups += north.rows + total;
+  ExpectRefusedTotal(north.rows, total, later_groups + north.rows);
+}
+
+TEST(CsvTotalsTest, StoresRepeatedPricesAndLargeIntegers) {
+  std::string orders = kHeader + "a,a,4.99\na,b,9.99\na,c,14.99\na,d,29.97\n";
+  for (int row = 0; row < 100; ++row) orders += FormatTotal("a,e", (499 + row % 4 * 500) * (1 + row % 3));
+  EXPECT_THAT(ReadCsv(kColumns, orders), Not(HasSubstr("t.csv")));
+  std::string keys = "name,id\n";
+  for (int copy = 0; copy < 3; ++copy) {
+    keys += "a,\na,4404373456501179915\n";
+    for (int id = 0; id < 255; ++id) keys += fmt::format("a,{}\n", id);
+    EXPECT_THAT(ReadCsv("name VARCHAR, id BIGINT", keys).substr(0, 500), Not(HasSubstr("t.csv"))) << copy;
+  }
+}
+
 TEST(CsvTotalsTest, StoresRowsThatOnlyResembleATotal) {
   const std::string rows = Group("South", 10).rows;
   for (const std::string first_rows :
-       {"North,a,100\nNorth,b,200\nNorth,c,300\nNorth,d,600\n", "Spain,Seguro Total,12.50\n",
+       {"North,a,100\nNorth,b,200\nNorth,c,300\nNorth,d,600\n", "Seguro Total,Spain,12.50\n",
+        "North,a,9.99\nNorth,b,9.99\nNorth,c,9.99\nNorth,d,29.97\n",
+
+        "North,a,149.97\nNorth,b,49.99\nNorth,c,49.99\nNorth,d,49.99\n",
         "North,a,7.13\nNorth,b,-7.13\nNorth,c,2.57\nNorth,,2.57\nNorth,e,-5.14\n"})
     EXPECT_THAT(ReadCsv(kColumns, fmt::format("{}{}{}", kHeader, first_rows, rows)), Not(HasSubstr("t.csv")))
         << first_rows;
