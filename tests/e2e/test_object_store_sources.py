@@ -397,6 +397,26 @@ def test_iceberg_manifest_that_is_cut_after_a_block_is_refused(bank, lake, file,
     assert "; restore it" in bank.add_snapshot(f"local.{name}", expected_exit_code=1)
 
 
+@pytest.mark.xfail(reason="bug_800: nothing records the list's length", raises=AssertionError, strict=True)
+def test_iceberg_manifest_list_without_totals_that_is_cut_after_a_block_is_refused(bank, lake):
+    lake.declare_local_catalog()
+    lake.run_script("""
+        import json
+        table = create_local_table("without_totals", make_rows(0, 3).schema)
+        table.append(make_rows(0, 3))
+        table.append(make_rows(3, 6))
+        with open(table.metadata_location.removeprefix("file://"), "r+") as file:
+            metadata = json.load(file)
+            metadata["snapshots"][-1]["summary"] = {"operation": "append"}
+            file.seek(0)
+            json.dump(metadata, file)
+            file.truncate()
+        with open(table.current_snapshot().manifest_list.removeprefix("file://"), "r+b") as file:
+            content = file.read()
+            file.truncate(content.rindex(content[-16:], 0, -16) + 16)""")
+    assert "; restore it" in bank.add_snapshot("local.without_totals", expected_exit_code=1)
+
+
 def test_iceberg_partition_value_keeps_all_digits_of_a_double(bank, lake):
     lake.declare_local_catalog()
     lake.run_script("""
