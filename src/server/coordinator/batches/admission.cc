@@ -270,13 +270,25 @@ BatchRecord MakeBatchRecord(const CoordinatorContext& context, const BatchReques
 // refusals.
 BatchRecord DecideBatch(const CoordinatorContext& context, LateOwnerService& late_owners,
                         const BatchRequest& request) {
+  const auto list_missing_deliveries = [&] {
+    return ListMissingDeliveries(context, request.business_date, SelectBatchVersions(context, request),
+                                 request.absent_owners);
+  };
   std::vector<BatchQuery> queries = MakeBatchQueries(request);
+  size_t initial_missing_count = list_missing_deliveries().size();
   for (BatchRequest deciding_request = request;;) {
     const LateOwnerDecision decision = late_owners.DecideInputs(deciding_request);
     BatchRecord batch = MakeBatchRecord(context, request, queries, decision);
+    const std::vector<MissingDelivery> deliveries = list_missing_deliveries();
+    // An earlier refusal can result from the omission of an owner that has delivered since.
+    if (deliveries.size() < initial_missing_count &&
+        deciding_request.queries.size() < request.queries.size()) {
+      initial_missing_count = deliveries.size();
+      queries = MakeBatchQueries(request);
+      deciding_request = request;
+      continue;
+    }
     if (decision == LateOwnerDecision()) return batch;
-    const std::vector<MissingDelivery> deliveries = ListMissingDeliveries(
-        context, request.business_date, SelectBatchVersions(context, request), request.absent_owners);
     bool has_new_refusal = false;
     for (size_t index = 0; index < queries.size(); ++index) {
       const BatchQuery& query = batch.queries[index];

@@ -1,6 +1,14 @@
 """A feedback report whose omissions leave fewer owners than its HAVING clause requires."""
 
-from feedback_support import BANKS, fetch_part, load_loans, start_nodes, write_policy
+import contextlib
+import json
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+from disk_faults import get_process_id
+from feedback_support import BANKS, TOTAL_SQL, fetch_part, load_loans, start_nodes, write_policy
+from slow_compilation import pause_compiler
 from support import Federation, check_condition, check_rows, check_success
 
 FEEDBACK_SQL = """
@@ -28,3 +36,40 @@ def case_one_of_three_banks_is_omitted(federation: Federation) -> None:
     result = fetch_part(federation, "night", "b")
     check_rows(result, [])
     check_condition("partial" in result.stderr, "a warning that the part is partial", result)
+
+
+def case_delivery_during_admission(federation: Federation) -> None:
+    """Bank b is late, and d delivers during each compilation in turn. A batch that reads d runs the report."""
+    keys = "late_owners = { deadline_seconds = 1, min_owners = 2 }\n"
+    write_policy(federation, organizations="abcde", keys=keys, owners="bcde")
+    start_nodes(federation)
+    load_loans(federation, "bcde", "--as-of=2026-01-05")
+    coordinator_id = get_process_id(federation, "a/coordinator")
+    states = []
+    for delivery_index in range(4):
+        # New texts, because the results of the child processes are cached.
+        files = [
+            federation.write_file(f"{name}.sql", sql.replace("total", f"total{delivery_index}"))
+            for name, sql in (("feedback", FEEDBACK_SQL), ("sum", TOTAL_SQL))
+        ]
+        for bank in "bcde":
+            result = federation.run_command("approve", *files, "--allow-omission", organization=bank)
+            check_success(result, "`approve`")
+        date = f"--as-of=2026-02-0{delivery_index + 1}"
+        load_loans(federation, "ce", date)
+        with ThreadPoolExecutor(1) as executor:
+            options = [date, f"--batch-id=night{delivery_index}", "--format=json"]
+            future = executor.submit(federation.run_command, "submit", *files, *options, organization="a")
+            process_ids: set[int] = set()
+            while not future.done() and len(process_ids) <= delivery_index:
+                if (process_id := pause_compiler(coordinator_id)) is None:
+                    continue
+                process_ids.add(process_id)
+                if len(process_ids) > delivery_index:
+                    load_loans(federation, "d", date)
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(process_id, signal.SIGCONT)
+            feedback, total = json.loads(future.result().stdout)["queries"]
+        if total["absent_owners"] == ["b"]:
+            states.append(feedback["state"])
+    check_condition(states and "refused" not in states, "no refusal in the batches that read d", states)
