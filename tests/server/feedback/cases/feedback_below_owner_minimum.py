@@ -39,7 +39,7 @@ def case_one_of_three_banks_is_omitted(federation: Federation) -> None:
 
 
 def case_delivery_during_admission(federation: Federation) -> None:
-    """Bank b is late, and d delivers during each compilation in turn. A batch that reads d runs the report."""
+    """Bank b is late, and d delivers during each compilation in turn. Only its omission may refuse."""
     keys = "late_owners = { deadline_seconds = 1, min_owners = 2 }\n"
     write_policy(federation, organizations="abcde", keys=keys, owners="bcde")
     start_nodes(federation)
