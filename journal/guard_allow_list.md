@@ -50,7 +50,7 @@ The same summand (`lineage/summand.h`) and the same totals (`lineage/divisions.h
 | Keep variances | A mean and a variance give two values, and two extremes cannot tell two customers from three. They are detail |
 | Differences of two columns only | `amount - paid - written_off` is as ordinary. All 40 signed sums of 4 columns are tested, and a fifth column is detail |
 | Test every cell, also those that no call reads | It withheld `count_if(p)` if one row failed `p`, which the answer does not show |
-| Compute differences in DECIMAL(38) | The corpus test overflowed on HUGEINT extremes. Types that do not fit use DOUBLE, and a difference below 10^-12 of the terms' magnitudes counts as 0 |
+| Compute all differences in DECIMAL(38) | The corpus test overflowed on HUGEINT extremes. HUGEINT, and wide DECIMALs with more than 18 decimal digits, use DOUBLE, and a difference below 10^-12 of the terms' magnitudes counts as 0 |
 
 ## Cost
 

@@ -38,6 +38,8 @@ struct CompileOptions {
   // The names of the queries that log format 4, whose allow-lists were longer, accepted without
   // `--allow-few-owners`. Each runs in a form of that time if that form can be protected, or is refused.
   std::set<std::string> earlier_queries;
+  // False for a batch that was accepted before log format 5. PackAnswer still checks the real size.
+  bool limits_answer_size = true;
 };
 
 // A query that is unsupported, forbidden, over the limits, or reads a table part without a snapshot gets

@@ -92,6 +92,20 @@ TEST(CompilerTest, ManyToManyJoinUnderAnAggregateIsLinearInTheKeys) {
   EXPECT_LT(small.shared_rows, 2 * 6 * 100'000 * 1.3);
 }
 
+TEST(CompilerTest, AnswerLimitSparesABatchOfAnEarlierRelease) {
+  const std::string sql =
+      fmt::format("SELECT '{}' AS note, sum(outstanding_amount) FROM loans GROUP BY counterparty_id",
+                  std::string(20'000, 'x'));
+  const std::vector<QueryText> queries = {{"wide", sql}};
+  Catalog catalog = MakeNightlyCatalog();
+  for (auto& [name, table] : catalog.federation.tables) table.allow_row_level_release = true;
+  CompileOptions options{.recipient = "office"};
+  EXPECT_THAT(CompileBatch(catalog, queries, options).queries.at(0).refusal,
+              testing::Optional(HasSubstr("at most 512 MiB can be released")));
+  options.limits_answer_size = false;
+  EXPECT_EQ(CompileBatch(catalog, queries, options).queries.at(0).refusal, std::nullopt);
+}
+
 TEST(CompilerTest, AFilterDoesNotChangeTheCost) {
   const auto compile = [](const std::string& predicate) {
     return Compile(MakeNightlyCatalog(),

@@ -30,7 +30,8 @@ bool CanFailOrOverflow(const ExpressionPtr& condition) {
                              [&](Function function) { return ContainsCallOf(condition, function); });
 }
 
-// A type in which no sum or difference of `terms` overflows.
+// A type for the sums and differences of `terms`. That of wide DECIMALs is exact, as their released sums are;
+// it overflows, which fails the query, only for values of about 10^19 or more.
 SqlType FindCommonType(const std::vector<Term>& terms) {
   constexpr int kMaxPrecision = 38;
   int scale = 0;
@@ -42,7 +43,10 @@ SqlType FindCommonType(const std::vector<Term>& terms) {
     integer_digit_count = std::max(integer_digit_count, digit_count - value->type.scale + 1);
   }
   const bool is_narrow = integer_digit_count + scale <= kMaxInt64Precision;
-  if (integer_digit_count + scale > kMaxPrecision) return kDoubleType;
+  const bool has_hugeint =
+      std::ranges::any_of(terms, [](const Term& term) { return term.value->type == kHugeintType; });
+  if (integer_digit_count + scale > kMaxPrecision && (has_hugeint || scale > kMaxInt64Precision))
+    return kDoubleType;
   if (scale == 0) return is_narrow ? kBigintType : kHugeintType;
   return MakeDecimalType(is_narrow ? kMaxInt64Precision : kMaxPrecision, scale);
 }

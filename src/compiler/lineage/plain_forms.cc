@@ -186,9 +186,8 @@ void PlainFormChecker::CheckRows() {
     throw DetailError("an outer join or a subquery matches hidden rows other than by equal keys");
   if (rows_.has_uncounted_customers) {
     throw DetailError(
-        "a subquery reads a table whose `keys` name other customers than the column that it matches; join "
-        "that "
-        "table itself");
+        "a subquery or a filtered left join reads a table whose `keys` name other customers than the column "
+        "that it matches; use an inner join");
   }
   for (const KeyMatch& match : rows_.matches) CheckJoin(match);
   std::vector<ExpressionPtr> conjuncts;

@@ -117,7 +117,12 @@ class RowTracer {
     SummedRows right = TracePlan(plan->inputs[1]);
     const EquiJoinKeys keys = GetEquiJoinKeys(join.condition, left.plan, right.plan);
     const bool outputs_right = join.type == JoinType::kInner || join.type == JoinType::kLeft;
-    if (!outputs_right && join.type != JoinType::kAnti) {
+    // A filter leaves the rows of chosen customers unmatched, and so without their key.
+    const bool is_filtered = SplitConjunction(join.condition).size() != keys.left.size() ||
+                             std::ranges::any_of(ListNodes(plan->inputs[1]), [](const PlanPtr& node) {
+                               return node->GetIf<Scan>() == nullptr && node->GetIf<Project>() == nullptr;
+                             });
+    if (join.type == JoinType::kAnti || join.type == JoinType::kLeft ? is_filtered : !outputs_right) {
       PlanPtr subquery = plan->inputs[1];
       const std::optional<ColumnSet> customers = AddCustomerColumns(subquery, keys.right);
       left.has_uncounted_customers |= !customers || !customers->empty();

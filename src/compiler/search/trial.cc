@@ -81,7 +81,7 @@ Trial RunTrial(PlanAnalyzer& analyzer, const Query& imported, const ScannedColum
     trial.query.read_columns = read_columns;
     trial.query.feedback = AnalyzeFeedback(analyzer, imported, /*checks_totals=*/false);
     trial.lowered = trial.lowering->LowerQuery(analyzer, trial.query, trial.decisions);
-    CheckAnswerSize(trial.lowered);
+    if (options.limits_answer_size) CheckAnswerSize(trial.lowered);
     trial.program = trial.lowering->FinishProgram({trial.lowered.output});
     std::vector<PhysicalOperator>& operators = trial.lowered.operators;
     const std::vector<uint64_t> bytes = ComputeLabelBytes(trial.program, operators.size() + 1);

@@ -253,12 +253,13 @@ class HeaderReader {
 
   // Whether the first of `lines` are too regular for a title, whatever their columns: three have equally many
   // fields and at least three values, twelve have two values, or five have a number in the same field, which
-  // a unit may follow.
+  // the same unit may follow.
   bool StartsTable(std::span<const CsvExcerpt> lines, const std::string& separator) const {
     const size_t field_count = TryParse(lines[0].text, separator).fields.size();
     size_t filled_line_count = 0;
     size_t pair_line_count = 0;
     std::vector<size_t> number_counts(field_count);
+    std::vector<std::string> units(field_count);
     for (const CsvExcerpt& line : lines) {
       const CsvRecord record = TryParse(line.text, separator);
       if (record.fields.size() != field_count) break;
@@ -266,10 +267,12 @@ class HeaderReader {
       if (CountFilledFields(record) >= 2 && ++pair_line_count == 12) return true;
       for (size_t index = 0; index < field_count; ++index) {
         std::string_view text = record.fields[index].text;
-        if (field_count > 1) text = text.substr(0, text.find(' '));
+        const std::string unit(text.substr(std::min(text.find(' '), text.size())));
+        if (field_count > 1) text.remove_suffix(unit.size());
         const bool is_number = !text.empty() &&
                                text.find_first_not_of("0123456789.,-/") == std::string_view::npos &&
                                text.find_first_of("0123456789") != std::string_view::npos;
+        if (std::exchange(units[index], unit) != unit) number_counts[index] = 0;
         number_counts[index] = is_number ? number_counts[index] + 1 : 0;
         if (number_counts[index] == 5) return true;
       }

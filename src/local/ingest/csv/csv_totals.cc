@@ -124,7 +124,10 @@ class TotalFinder {
         AddLine(candidate.line_number);
     }
     for (const auto& [line_number, number, group] : profile_.groups.trailing_subtotals) {
-      if (CompareGroup(number, group).IsConclusive()) AddLine(line_number);
+      Evidence evidence = CompareGroup(number, group);
+      // Each equal pair, such as a debit and its credit, opens a group, which is another chance of a match.
+      evidence.odds /= static_cast<double>(std::max<uint64_t>(profile_.groups.equal_pair_count, 1));
+      if (evidence.IsConclusive()) AddLine(line_number);
     }
     for (const auto& [line_number, number, group] : profile_.groups.leading_subtotals) {
       Evidence evidence = CompareGroup(number, group);
@@ -270,6 +273,7 @@ void GroupTracker::AddNumber(__int128 number, uint64_t line_number) {
     if (is_sum_of(number, group)) {
       keep_subtotal(trailing_subtotals, {line_number, number, group});
       has_match = true;
+      if (group.sum.nonzero_count == 1) ++equal_pair_count;
     }
     group.AddNumber(number);
   }

@@ -65,6 +65,7 @@ struct GroupTracker {
   std::vector<Subtotal> trailing_subtotals;
   std::vector<Subtotal> leading_subtotals;
   std::vector<__int128> first_numbers;
+  uint64_t equal_pair_count = 0;  // the matches of a group with one number
 };
 
 // The sum of a column's numbers, and those that may be a sum of others.

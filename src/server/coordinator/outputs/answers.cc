@@ -139,13 +139,19 @@ void Answers::RetryLostOutput() {
   const auto [batch_id, query] = lost_outputs_.front();
   lost_outputs_.pop_front();
   lock.unlock();
+  const LoggedBatch batch = context_.GetBatch(batch_id);
+  if (batch.is_purged) return;
   try {
-    if (const LoggedBatch batch = context_.GetBatch(batch_id); !batch.is_purged) StoreOutcome(batch, query);
-  } catch (const EnvironmentError&) {
-    lock.lock();
-    if (std::ranges::count(lost_outputs_, std::pair(batch_id, query)) == 0)
-      lost_outputs_.emplace_back(batch_id, query);
+    StoreOutcome(batch, query);
+  } catch (const EnvironmentError& error) {
+    spdlog::debug("event=loss_retry_failed batch={} query={} cause={:?}", batch_id, query, error.what());
   }
+  // A failed attempt, such as after a disk error, leaves the earlier outcome.
+  lock.lock();
+  const auto outcome = errors_.find({batch.log_index, query});
+  if (outcome != errors_.end() && outcome->second.value_or("").ends_with(kLostSharesSuffix) &&
+      std::ranges::count(lost_outputs_, std::pair(batch_id, query)) == 0)
+    lost_outputs_.emplace_back(batch_id, query);
 }
 
 bool Answers::RepeatReceipts(const std::string& batch_id) {

@@ -11,16 +11,16 @@
 namespace tercet {
 namespace {
 
-// CompileOptions::earlier_queries of `batch`, which may be a rerun, or not be logged yet.
-std::set<std::string> ListEarlierQueries(const LogState& state, const BatchRecord& batch) {
+// Exempts `batch`, which may be a rerun or not be logged yet, from the rules that followed its acceptance.
+void ApplyAcceptedFormat(const LogState& state, const BatchRecord& batch, CompileOptions& options) {
   const auto accepted = state.GetBatches().find(batch.rerun_of.empty() ? batch.batch_id : batch.rerun_of);
-  if (accepted == state.GetBatches().end() || accepted->second.format != 4) return {};
-  std::set<std::string> names;
+  if (accepted == state.GetBatches().end() || accepted->second.format > 4) return;
+  options.limits_answer_size = false;
+  if (accepted->second.format != 4) return;
   for (const BatchQuery& query : accepted->second.record->queries) {
     if (!query.refusal && (query.feedback_recipients.empty() ? !query.allows_detail : !query.has_few_owners))
-      names.insert(query.name);
+      options.earlier_queries.insert(query.name);
   }
-  return names;
 }
 
 }  // namespace
@@ -149,8 +149,7 @@ CompileInput MakeCompileInput(const CoordinatorContext& context, const BatchReco
   }
   input.options.sort_divisor = batch.sort_divisor;
   input.options.partition_rows /= batch.partition_divisor;
-  input.options.earlier_queries =
-      context.log.ReadState([&](const LogState& state) { return ListEarlierQueries(state, batch); });
+  context.log.ReadState([&](const LogState& state) { ApplyAcceptedFormat(state, batch, input.options); });
   for (const size_t query : ListPlannedQueries(batch)) {
     if (batch.queries[query].absent_owners !=
         ListAbsentOwners(context.federation, batch, batch.queries[query].tables))

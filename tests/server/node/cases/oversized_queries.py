@@ -1,6 +1,6 @@
 """A query or batch that would exhaust the memory of a node is refused before its acceptance."""
 
-from support import ALLOW_ROWS, Federation, check_condition, check_rows, is_refusal
+from support import ALLOW_ROWS, Federation, check_condition, check_rows, is_refusal, read_memory_mib
 
 SCHEMA = """CREATE TABLE t (k INTEGER NOT NULL, v BIGINT NOT NULL);
             CREATE TABLE notes (k INTEGER NOT NULL, note VARCHAR NOT NULL);"""
@@ -41,3 +41,17 @@ def case_batch_with_large_constants(federation: Federation) -> None:
     check_condition(
         (states[0], *states[-2:]) == ("released", "refused", "released"), "the later queries' refusal", states
     )
+
+
+def case_batch_with_large_circuits(federation: Federation) -> None:
+    """A limit on the batch bounds the memory of its queries' circuits, or refuses the later queries."""
+    schema = "CREATE TABLE t (k INTEGER NOT NULL, s VARCHAR);"
+    federation.start_nodes(schema, '[tables.t]\nowners = ["b", "c"]\n' + ALLOW_ROWS)
+    for owner in "bc":
+        rows = "SELECT (range % 2)::INTEGER AS k, repeat(range::VARCHAR, 32) AS s FROM range(4)"
+        federation.load_table(owner, "t", rows)
+    sql = "SELECT k, string_agg(s, ', ' ORDER BY s) AS text_{} FROM t GROUP BY k"
+    query_files = [federation.write_query(sql.format(index)) for index in range(60)]
+    federation.run_command("approve", *query_files, organization="b", timeout_seconds=900)
+    peak_mib = read_memory_mib(federation.get_nodes()["b/coordinator"]["process_id"], "VmHWM")
+    check_condition(peak_mib < 2560, "a peak below 2560 MiB at b/coordinator", f"{peak_mib} MiB")

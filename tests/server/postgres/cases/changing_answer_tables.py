@@ -183,6 +183,15 @@ def case_parameter_beside_wide_sum(federation: Federation) -> None:
                 check_error(execute_sql(connection, sql, [value]), "42P18")
 
 
+def case_parameter_in_expression_beside_wide_sum(federation: Federation) -> None:
+    """A parameter in a sum or a subquery beside a DECIMAL(38,2) keeps its digits, or is refused."""
+    with open_report(federation, "SELECT (-amount)::DECIMAL(12,2) AS balance FROM loans") as connection:
+        for operand, value in (("%s + 12", "0.004"), ("(SELECT %s)", "12.004")):
+            sql = f"SELECT greatest(sum(balance), {operand}) FROM answers.report"
+            outcome = str(execute_sql(connection, sql, [Decimal(value)]))
+            check_condition("12.004" in outcome or "error 42P18" in outcome, "12.004 or 42P18", outcome)
+
+
 def case_unicode_space_after_misleading_quote(federation: Federation) -> None:
     """A value that DuckDB's replacement of Unicode spaces would change is refused."""
     sql = "SELECT sum(amount) {} FROM answers.report WHERE name = %s"

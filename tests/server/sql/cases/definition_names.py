@@ -5,6 +5,7 @@ import threading
 import psycopg
 
 from clients import check_sql, open_connection
+from privacy import adopt_policy
 from support import Federation, check_condition, check_rows, check_success, is_refusal, wait_until
 
 SCHEMA = "CREATE TABLE t (amount INTEGER);"
@@ -31,8 +32,7 @@ def case_table_of_later_policy(federation: Federation) -> None:
     )
     tables = TABLES + '[tables.v]\nowners = ["b"]\n'
     policy_file = federation.write_policy(SCHEMA + "CREATE TABLE v (amount INTEGER);", tables, "abc")
-    for name in "abc":
-        check_success(federation.run_command("policy", "accept", policy_file, organization=name), "the vote")
+    adopt_policy(federation, policy_file)
     federation.load_table("b", "v", "SELECT 500 AS amount FROM range(10)")
     query_files = [federation.write_query(f"SELECT sum(amount) FROM {name}") for name in "vw"]
     for query_file in query_files:

@@ -1,0 +1,62 @@
+"""Ordinary CSV files that resemble totals, earlier exports or stray quotes are stored."""
+
+import random
+
+from support import Federation, check_condition, check_success
+
+TABLES = '[tables.t]\nowners = ["b"]\n'
+SCHEMA = "CREATE TABLE t (name VARCHAR, amount DECIMAL(14,2));"
+HEADER = "name,amount\n"
+AMOUNTS = [500017 - index * 31100 + index * index for index in range(12)]  # in cents
+
+
+def format_rows(amounts: list[int]) -> str:
+    return "".join(f"K{index},{cents / 100:.2f}\n" for index, cents in enumerate(amounts))
+
+
+def check_files_stored(federation: Federation, contents: dict[str, str], controls: dict[str, str]) -> None:
+    federation.start_nodes(SCHEMA, TABLES)
+    for name, content in controls.items():
+        path = federation.write_file(f"control_{name}.csv", content)
+        check_success(federation.add_snapshot("b", "t", path), f"the control {name}")
+    refusals = {}
+    for name, content in contents.items():
+        result = federation.add_snapshot("b", "t", federation.write_file(f"{name}.csv", content))
+        if result.exit_code != 0:
+            refusals[name] = result.output[:100]
+    check_condition(not refusals, "each file to be stored", refusals)
+
+
+def case_journal_with_paired_amounts(federation: Federation) -> None:
+    """A journal with each amount in a debit row and a credit row is stored. The control is shuffled."""
+    contents, controls = {}, {}
+    for seed in (100, 102):
+        generator = random.Random(seed)
+        amounts = [int(generator.lognormvariate(8.3, 1.1)) + 1 for _ in range(50000)]
+        postings = [cents for cents in amounts for _ in range(2)]
+        contents[f"journal{seed}"] = HEADER + format_rows(postings)
+        generator.shuffle(postings)
+        controls[f"journal{seed}"] = HEADER + format_rows(postings)
+    check_files_stored(federation, contents, controls)
+
+
+def case_statement_title_with_units(federation: Federation) -> None:
+    """A title of five keys whose values start with a number is skipped."""
+    title = (
+        "Account,1234 5678 90\nPeriod,01.01.2026 - 31.01.2026\nCreated,01.02.2026 08:15\n"
+        "Opening balance,1200.50 EUR\nClosing balance,1800.10 EUR\n\n"
+    )
+    body = HEADER + format_rows(AMOUNTS)
+    check_files_stored(
+        federation, {"statement": title + body}, {"statement": title.replace(",1234", ",DE1234") + body}
+    )
+
+
+def case_quoted_item_lists(federation: Federation) -> None:
+    """Valid CSV is stored if some quoted values list five items with quantities and have doubled quotes."""
+
+    def format_file(item_count: int) -> str:
+        items = "".join(f"Part {index}, {index + 1}\n" for index in range(item_count))
+        return HEADER + 3 * f'"Basket\n{items}He said ""ok""",12.37\n' + format_rows(AMOUNTS)
+
+    check_files_stored(federation, {"lists": format_file(5)}, {"lists": format_file(3)})
