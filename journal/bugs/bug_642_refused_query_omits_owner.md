@@ -5,6 +5,6 @@
 - **Cause.** `DecideInputs` took the tables of all requested queries, before any refusal.
 - **Fix.** `SelectDecidingQueries` leaves out a query that lacks an owner's approval or has invalid arguments. Other refusals need the inputs, so `DecideBatch` repeats the decision without the refused queries that lack a delivery. If no query can be accepted, all decide, so that a late approval does not use up the batch ID.
 - **Failed attempt.** The first fix kept every refusal, also one that the withdrawn omission had caused, and ignored the owners' permitted arguments. An independent test of the fix, by a model, found both.
-- **Remainder.** An approved query that only its terms or the compiler would refuse still makes the command wait for an owner without a term for late owners. No answer omits anybody.
+- **Remainder.** Bug 814.
 - **Test.** `punctual_owners.unapproved_query`, `unapproved_query_delays_nothing` and `approved_query_that_is_refused`.
 - **Cost.** A batch with a late owner and a refusal by the compiler or a term is planned twice.

@@ -47,8 +47,10 @@ def start_owners(federation, *terms, parties='"a", "b", "c"', outage_seconds=360
     return url.replace("=state/", f"={federation.state_directory}/")
 
 
-def check_complete_beside_draft(federation):
-    result = federation.run_command("run", "total.sql", "draft.sql", "--as-of", DATES[0], "-o", "answers")
+def check_complete_beside_draft(federation, *options):
+    result = federation.run_command(
+        "run", "total.sql", "draft.sql", "--as-of", DATES[0], "-o", "answers", *options
+    )
     answers = {path.name: path.read_text().split() for path in federation.directory.glob("answers/*.csv")}
     expected_answers = {"total.csv": ["total", "1110"]}
     check_condition(answers == expected_answers, expected_answers, f"{answers} after {result}")
@@ -86,6 +88,18 @@ def case_query_with_unpermitted_argument(federation: Federation) -> None:
     check_complete_beside_draft(federation)
 
 
+def case_unpermitted_argument_omits_nobody(federation: Federation) -> None:
+    """The table of such a template makes nobody late either, if the owners permit omissions."""
+    start_owners(federation, "--allow-omission")
+    deliver_table(federation, "guarantees", OWNERS[:2])
+    template = (
+        "-- param $as_of DATE BETWEEN '{}' AND '2027-12-31'\nSELECT $as_of, sum(amount) FROM guarantees"
+    )
+    approve_report(federation, "draft", template.format("2027-01-01"), "--allow-omission")
+    federation.write_file("draft.sql", template.format("2026-01-01"))
+    check_complete_beside_draft(federation)
+
+
 def case_approved_query_that_is_refused(federation: Federation) -> None:
     """An omission that only a query with outdated pins caused neither omits an owner nor refuses a report."""
     start_owners(federation, "--allow-omission")
@@ -101,6 +115,15 @@ def case_approved_query_that_is_refused(federation: Federation) -> None:
     check_success(result, "`approve`")
     (federation.directory / "answers/total.csv").unlink()
     check_complete_beside_draft(federation)
+
+
+def case_query_with_outdated_pins_delays_nothing(federation: Federation) -> None:
+    """Without a term for late owners, no batch waits for a table of a query that its pins refuse."""
+    start_owners(federation)
+    deliver_table(federation, "guarantees", OWNERS, date="2026-01-01")
+    approve_report(federation, "draft", "SELECT sum(amount) FROM guarantees", "--pin-all-inputs")
+    deliver_table(federation, "guarantees", OWNERS[:2])
+    check_complete_beside_draft(federation, "--deadline", 10)
 
 
 def case_pruned_delivery(federation: Federation) -> None:
