@@ -12,7 +12,7 @@ CPP_FILES = $(shell find src tests benchmarks -name '*.cc' -o -name '*.h')
 # A regular expression: `make tidy TIDY_FILES=src/net/` runs clang-tidy on that directory only.
 TIDY_FILES ?= .
 
-.PHONY: build test demo credit-register package lint check-format check-python tidy format sanitize environment connectors clean
+.PHONY: build test demo credit-register package lint check-format check-python tidy format sanitize build-sanitize environment connectors clean
 .NOTPARALLEL:
 
 build: build/release/build.ninja
@@ -34,10 +34,12 @@ package: build
 	mkdir -p dist && mv build/package/tercet-*.tar.gz dist/
 
 # The unit tests and a small end-to-end run, under AddressSanitizer and UndefinedBehaviorSanitizer.
-sanitize: build/sanitize/build.ninja
-	$(BIN)/cmake --build build/sanitize -j $(JOBS)
+sanitize: build-sanitize
 	$(BIN)/ctest --test-dir build/sanitize -j $(JOBS) --output-on-failure
 	$(BIN)/python -m pytest -m smoke --executable=build/sanitize/bin/tercet
+
+build-sanitize: build/sanitize/build.ninja
+	$(BIN)/cmake --build build/sanitize -j $(JOBS)
 
 lint: check-format check-python tidy
 
