@@ -4,7 +4,6 @@ PyIceberg's own scan reads the current snapshot for the ID 0, and takes a trunca
 """
 
 import struct
-from collections.abc import Callable
 from typing import Any
 
 from pyiceberg.avro.file import AvroFile
@@ -14,7 +13,7 @@ from pyiceberg.table import FileScanTask, Table
 from pyiceberg.table.delete_file_index import DeleteFileIndex
 from pyiceberg.utils.concurrent import ExecutorFactory
 
-from connector_request import UserError
+from connector_request import Request, UserError
 
 # In PyIceberg 0.11.1 this setter overwrites the status, so no sequence number is inherited (its issue 3256),
 # and the compiled decoder rounds a DOUBLE to a FLOAT (its issue 3808).
@@ -53,7 +52,25 @@ def check_manifest_list_end(table: Table, path: str) -> None:
             )
 
 
-def list_tasks(table: Table, snapshot_id: int | None, report_progress: Callable[[], None]) -> list[Any]:
+def check_total(request: Request, snapshot: Any, kind: str, file_count: int) -> None:
+    """Only this total shows that a manifest list was not cut after one of its Avro blocks."""
+    requires_totals = request.declaration.get("require_totals", True)
+    if not isinstance(requires_totals, bool):
+        raise UserError("require_totals must be true or false")
+    key = f"total-{kind}-files"
+    total = snapshot.summary[key] if snapshot.summary is not None else None
+    if total:
+        check_count(snapshot.manifest_list, f"{kind} files", file_count, int(total))
+    # A snapshot of format version 1 has the sequence number 0, and no delete files.
+    elif requires_totals and (kind == "data" or snapshot.sequence_number):
+        raise UserError(
+            f"{snapshot.manifest_list} may be truncated: it has {file_count} {kind} files, and the "
+            f"snapshot's summary has no {key} to confirm that; restore it, or, if the table's writer "
+            "records no totals, set require_totals = false in the source's declaration"
+        )
+
+
+def list_tasks(request: Request, table: Table, snapshot_id: int | None) -> list[Any]:
     if snapshot_id is None:
         return []
     snapshot = table.snapshot_by_id(snapshot_id)
@@ -61,7 +78,7 @@ def list_tasks(table: Table, snapshot_id: int | None, report_progress: Callable[
     data_entries, delete_index, delete_file_count = [], DeleteFileIndex(), 0
     manifests = snapshot.manifests(table.io)
     for entries in ExecutorFactory.get_or_create().map(lambda item: read_manifest(table, item), manifests):
-        report_progress()
+        request.worker_pipe.report_progress()
         for entry in entries:
             if entry.data_file.content == DataFileContent.DATA:
                 data_entries.append(entry)
@@ -70,9 +87,8 @@ def list_tasks(table: Table, snapshot_id: int | None, report_progress: Callable[
                 delete_file_count += 1
             else:
                 raise UserError("the table has equality deletes, which are not supported; compact it")
-    for kind, count in [("data", len(data_entries)), ("delete", delete_file_count)]:
-        total = snapshot.summary[f"total-{kind}-files"] if snapshot.summary is not None else None
-        check_count(snapshot.manifest_list, f"{kind} files", count, int(total) if total else None)
+    check_total(request, snapshot, "data", len(data_entries))
+    check_total(request, snapshot, "delete", delete_file_count)
     return [
         FileScanTask(
             entry.data_file,

@@ -33,7 +33,7 @@ from iceberg_manifests import list_tasks
 from object_store import STORE_KEYS, ObjectStore
 from parquet_output import ShardWriter
 
-KEYS = STORE_KEYS | {"root", "catalog_name", "catalog_uri"}
+KEYS = STORE_KEYS | {"root", "catalog_name", "catalog_uri", "require_totals"}
 HAS_VERSIONS = True
 
 
@@ -151,7 +151,7 @@ def plan_read(request: Request) -> Result:
     snapshot_id = find_snapshot_id(table, request.version)
     schema_id = get_schema_id(table, request.version, snapshot_id)
     pin = json.dumps([str(table.metadata.table_uuid), snapshot_id, schema_id])
-    return request.make_plan(pin, len(list_tasks(table, snapshot_id, request.worker_pipe.report_progress)))
+    return request.make_plan(pin, len(list_tasks(request, table, snapshot_id)))
 
 
 def read_shard(request: Request) -> Result:
@@ -166,7 +166,7 @@ def read_shard(request: Request) -> Result:
     # PyIceberg has no parameter for these options.
     pyarrow.dataset.ParquetFileFormat = functools.partial(pyarrow.dataset.ParquetFileFormat, **READ_OPTIONS)
     writer = ShardWriter(request)
-    tasks = list_tasks(table, snapshot_id, request.worker_pipe.report_progress)
+    tasks = list_tasks(request, table, snapshot_id)
     tasks = request.select_shard(tasks, lambda task: (task.file.file_size_in_bytes, task.file.file_path))
     for delete_file in {file for task in tasks for file in task.delete_files}:
         check_file(table, delete_file, Schema())

@@ -69,10 +69,12 @@ class Lake:
         self.environment = "iceberg" if kind == "iceberg" else "storage"
         self.bank.declare_source(self.environment, kind=kind, **{key: keys[key] for key in keys if keys[key]})
 
-    def declare_local_catalog(self):
+    def declare_local_catalog(self, **keys):
         self.environment = "iceberg"
         catalog_uri = self.bank.write_credential("catalog_uri", f"sqlite:///{self.bank.directory}/catalog.db")
-        self.bank.declare_source("iceberg", kind="iceberg", catalog_name="bank", catalog_uri=catalog_uri)
+        self.bank.declare_source(
+            "iceberg", kind="iceberg", catalog_name="bank", catalog_uri=catalog_uri, **keys
+        )
 
     def run_script(self, script):
         variables = f"endpoint, key_id, password = {(self.endpoint, ACCESS_KEY_ID, PASSWORD)}"
@@ -397,7 +399,6 @@ def test_iceberg_manifest_that_is_cut_after_a_block_is_refused(bank, lake, file,
     assert "; restore it" in bank.add_snapshot(f"local.{name}", expected_exit_code=1)
 
 
-@pytest.mark.xfail(reason="bug_800: nothing records the list's length", raises=AssertionError, strict=True)
 def test_iceberg_manifest_list_without_totals_that_is_cut_after_a_block_is_refused(bank, lake):
     lake.declare_local_catalog()
     lake.run_script("""
@@ -415,6 +416,24 @@ def test_iceberg_manifest_list_without_totals_that_is_cut_after_a_block_is_refus
             content = file.read()
             file.truncate(content.rindex(content[-16:], 0, -16) + 16)""")
     assert "; restore it" in bank.add_snapshot("local.without_totals", expected_exit_code=1)
+
+
+@pytest.mark.parametrize("key", ["total-data-files", "total-delete-files"])
+def test_iceberg_snapshot_without_a_total_is_read_only_if_that_is_declared(bank, lake, key):
+    name = key.replace("-", "_")
+    lake.declare_local_catalog()
+    lake.run_script(f"""
+        import json
+        table = create_local_table("{name}", make_rows(0, 3).schema)
+        table.append(make_rows(0, 3))
+        with open(table.metadata_location.removeprefix("file://"), "r+") as file:
+            metadata = json.load(file)
+            del metadata["snapshots"][-1]["summary"]["{key}"]
+            file.seek(0), file.truncate(), json.dump(metadata, file)""")
+    message = bank.add_snapshot(f"local.{name}", expected_exit_code=1)
+    assert f"has no {key}" in message and "require_totals = false" in message
+    lake.declare_local_catalog(require_totals=False)
+    assert ": 3 rows" in bank.add_snapshot(f"local.{name}")
 
 
 def test_iceberg_partition_value_keeps_all_digits_of_a_double(bank, lake):
