@@ -64,7 +64,7 @@ Vertical Paxos lets a separate master decide configurations. No organization may
 
 **Restart limit.** Until a replacement is committed, an epoch needs two promises from replicas that have reconciled since their start, or else promises from all four. Otherwise two restored
 disks and the replaced party could resume the old configuration. The standby counts as reconciled once the three parties have accepted an append that followed its start.
-The cost: after two members restart together, the log also waits for the standby, and no operator can override that.
+The cost: after two members restart together, the log also waits for the standby, and no operator can override that. During a party's outage, the standby reconciles each restarted replica in an epoch that only copies the log.
 
 | Requirement | Mechanism |
 | --- | --- |

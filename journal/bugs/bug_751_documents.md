@@ -13,7 +13,7 @@
 | --- | --- | --- |
 | 1 | Lost answers | Bugs 665, 673 and 674 replicate the shares, and keep them through a departure. `log.md` and `failover.md` state the same condition. **Open:** they are lost once two parties lose all replicas, of which a replaced party is one until the repair |
 | 2 | Answers before the catch-up | Bug 709 ends the purged answer. Both passages of `log.md` name the stored outcomes |
-| 3 | An outage fails a query | Bug 737 ends the failure after a replacement, and `failover.md` lost that caveat. **Open:** a rerun that a policy change overtakes, and a restore of only the workers to before a compaction. No fix has been tried |
+| 3 | An outage fails a query | Bug 737 ends the failure after a replacement, and `failover.md` lost that caveat. Bug 816 ends that after a restore of only the workers to before a compaction. **Open:** a rerun that a policy change overtakes (bug 817) |
 | 4 | Partial answers | Bug 645 has two parties confirm the outage, and bug 644 keeps the complete answer in its table. The omission is labelled, needs consent, and was announced; no edit |
 | 5 | Lost progress | `runtime.md` now names the suspension, the replacement and the upgrade. **Open:** they discard the checkpoints. No fix has been tried |
 | 6 | Single rows | I7 already excepts `--allow-detail`, and is unchanged. **Open:** a count or the outcome can test a row that the recipient knows (bug 694), which `security.md` says and I7 does not |
@@ -22,7 +22,7 @@
 | 9 | Storage | `security.md` names encryption at rest; `log.md`, `snapshots.md` and `local_stage.md` no longer assume two replicas; `log.md` and `operations.md` name the ledger's mirror |
 | 10 | Revocation | `approvals.md` distinguishes a logged revocation from a deposited one, and `log.md` has the count with a standby party (`deposits.cc`) |
 | 11 | Policy adoption | A vote needs all, and replaced files the three parties. `nightly.md` adds that an owner's snapshots and approvals carry over only once it runs that policy (`carry_over.cc`) |
-| 12 | Replacement | The table of `nightly.md` has `standby_party`, `late_owners` and `magnitudes` (`policy_change.cc`). **Open:** a former recipient cannot read the log after a replacement; see 14 below |
+| 12 | Replacement | The table of `nightly.md` has `standby_party`, `late_owners` and `magnitudes` (`policy_change.cc`). Bug 815 lets a former recipient read the log after a replacement |
 | 13 | Figures | `benchmarks.md` separates the script's failure threshold from the target, and `performance.md` says which commit is later. **Open:** the missed targets of 10 s, 3 s and 140 s, which need speed work |
 
 ## Dropped or weakened promises
@@ -42,7 +42,7 @@
 | 11 | Deletion | Stated again in `snapshots.md` (`snapshot_garbage.cc`) |
 | 12 | Temporary files | Stated again in `local_stage.md` (`exchange.h`; `recovery.corrupt_spill_file`) |
 | 13 | Output directory | Exit code 3 is stated again in `commands.md` (`main.cc`). The changelog announced that the directory changes only once all answers are fetched, so a command that fails before that leaves the earlier ones |
-| 14 | Former recipients | Stated again in `log.md` (`former_recipients.answer_after_later_policy_and_lost_disks`). **Open** after a replacement: by reading, `ReadPrefix` has the present parties sign a prefix that needs the earlier ones' signatures. No fix has been tried |
+| 14 | Former recipients | Stated again in `log.md` (`former_recipients.answer_after_later_policy_and_lost_disks`). Bug 815 extends it to the time after a replacement |
 | 15 | Upgrade | The changelog announced both steps; no edit |
 | 16 | Checkpoint granularity | Stated again: 300 rounds in `runtime.md` (`assign_phases.h`), and the 10% at which `recovery.py` fails in `benchmarks.md` |
 | 17 | Fault checks | Stated again in `fault_testing.md` (`stale_input` in `checker.py`) |

@@ -364,7 +364,17 @@ Federation LoadFederation(const std::filesystem::path& path) {
 }
 
 PolicyDocument MakePolicyDocument(const Federation& federation) {
-  return {federation.policy_hash, federation.policy_text, federation.schema_sql, federation.organizations};
+  PolicyDocument document{federation.policy_hash, federation.policy_text, federation.schema_sql,
+                          federation.organizations};
+  if (!federation.replacement || federation.replacement->successor == federation.standby_party)
+    return document;
+  // A former member also lists a successor that joined after its last policy.
+  Federation without_successor = federation;
+  without_successor.organizations.erase(federation.replacement->successor);
+  if (ComputePolicyHash(ParseToml(federation.policy_text, "the running policy"), without_successor) ==
+      federation.policy_hash)
+    document.organizations = std::move(without_successor.organizations);
+  return document;
 }
 
 Federation ParsePolicyDocument(const PolicyDocument& document) {

@@ -150,6 +150,10 @@ std::optional<PartyReplacement> FindMissedReplacement(const CommitCertificate& c
   return replacement.ApplyTo(signers) == parties ? std::optional(replacement) : std::nullopt;
 }
 
+bool IsSignedBy(const CommitCertificate& certificate, const ComputingParties& parties) {
+  return certificate.position.index > 0 && ReadSigners(certificate) == parties;
+}
+
 void CheckComputingParties(const CommitCertificate& certificate, const ComputingParties& parties) {
   const ComputingParties signers = ReadSigners(certificate);
   if (signers == parties) return;

@@ -13,4 +13,7 @@ namespace tercet {
 std::optional<PartyReplacement> FindMissedReplacement(const CommitCertificate& certificate,
                                                       const ComputingParties& parties);
 
+// Whether the signatures of `certificate` name `parties`, in that order. Does not verify their certificates.
+bool IsSignedBy(const CommitCertificate& certificate, const ComputingParties& parties);
+
 }  // namespace tercet

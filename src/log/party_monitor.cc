@@ -6,7 +6,6 @@
 
 #include "common/error.h"
 #include "common/threads.h"
-#include "log/sequencer.h"
 
 namespace tercet {
 
@@ -23,9 +22,18 @@ void PartyMonitor::Start() {
 
 bool PartyMonitor::IsLost(const std::string& party) const {
   const size_t index = std::ranges::find(context_.parties, party) - context_.parties.begin();
-  return index < silent_nanoseconds_.size() &&
-         std::chrono::nanoseconds(silent_nanoseconds_[index].load()) >
+  return index < outage_nanoseconds_.size() &&
+         std::chrono::nanoseconds(outage_nanoseconds_[index].load()) >
              context_.timeouts.replacement_timeout + context_.timeouts.poll_interval;
+}
+
+std::optional<ReplicaSummary> PartyMonitor::ProbeCoordinator(const std::string& organization,
+                                                             std::chrono::milliseconds timeout) const {
+  try {
+    return context_.call(organization, kProbeReplica, nullptr, timeout, stop_token_).get<ReplicaSummary>();
+  } catch (const std::exception&) {
+    return std::nullopt;
+  }
 }
 
 void PartyMonitor::ProbeParty(size_t party) {
@@ -35,12 +43,18 @@ void PartyMonitor::ProbeParty(size_t party) {
   bool was_lost = false;
   for (Clock::time_point time = Clock::now(); SleepFor(timeouts.poll_interval, stop_token_);
        time = Clock::now()) {
-    try {
-      context_.call(context_.parties[party], kProbeReplica, nullptr, timeout, stop_token_);
-      silent_nanoseconds_[party] = 0;
-    } catch (const std::exception&) {
+    const std::optional<ReplicaSummary> summary = ProbeCoordinator(context_.parties[party], timeout);
+    is_unreachable_[party] = !summary;
+    // While this organization has no workers either, a replacement would gain nothing.
+    const auto has_own_workers = [&] {
+      const std::optional<ReplicaSummary> own = ProbeCoordinator(context_.GetOrganization(), timeout);
+      return own && own->has_live_workers;
+    };
+    if (summary && (summary->has_live_workers || !has_own_workers())) {
+      outage_nanoseconds_[party] = 0;
+    } else {
       // An iteration takes longer only if this process was paused.
-      silent_nanoseconds_[party] +=
+      outage_nanoseconds_[party] +=
           std::min<std::chrono::nanoseconds>(Clock::now() - time, timeouts.poll_interval + timeout).count();
     }
     const bool is_lost = IsLost(context_.parties[party]);
@@ -52,6 +66,7 @@ void PartyMonitor::ProbeParty(size_t party) {
 void PartyMonitor::RunStandby() {
   std::string last_error;
   do {
+    ReconcileRemainingReplicas();
     try {
       const auto party = std::ranges::find_if(context_.parties, std::bind_front(&PartyMonitor::IsLost, this));
       if (party != context_.parties.end()) {
@@ -71,13 +86,41 @@ void PartyMonitor::RunStandby() {
            SleepFor(context_.timeouts.poll_interval, stop_token_));
 }
 
-void PartyMonitor::ReplaceParty(const std::string& party) {
-  const PartyReplacement replacement{party, context_.standby_party};
+void PartyMonitor::RunSequencerWithout(const std::string& party,
+                                       const std::function<void(Sequencer&)>& run) const {
   LogContext context = context_;
-  context.parties = replacement.ApplyTo(context.parties);
+  context.parties = PartyReplacement{party, context_.standby_party}.ApplyTo(context.parties);
   Sequencer sequencer(context, replica_);
   const std::stop_callback stop_sequencer(stop_token_, [&] { sequencer.Stop(); });
-  const CommitCertificate certificate = sequencer.CertifyReplacement(replacement);
+  run(sequencer);
+}
+
+// Otherwise a second restart would leave too few reconciled replicas for the replacement.
+void PartyMonitor::ReconcileRemainingReplicas() {
+  // Of the unreachable parties, the one with the longest outage. Another may just have restarted.
+  std::optional<size_t> absent;
+  for (size_t party = 0; party < context_.parties.size(); ++party) {
+    if (is_unreachable_[party] && (!absent || outage_nanoseconds_[party] > outage_nanoseconds_[*absent]))
+      absent = party;
+  }
+  if (!absent) return;
+  RunSequencerWithout(context_.parties[*absent], [&](Sequencer& sequencer) {
+    const bool was_ready = replica_.HasReconciled();
+    try {
+      if (!sequencer.ReconcileReplicas()) return;
+    } catch (const std::exception& error) {
+      return spdlog::debug("event=replicas_not_reconciled cause={:?}", error.what());
+    }
+    spdlog::info("event=replicas_reconciled absent_party={}", context_.parties[*absent]);
+    if (!was_ready) spdlog::info("event=standby_party_ready");
+  });
+}
+
+void PartyMonitor::ReplaceParty(const std::string& party) {
+  CommitCertificate certificate;
+  RunSequencerWithout(party, [&](Sequencer& sequencer) {
+    certificate = sequencer.CertifyReplacement({party, context_.standby_party});
+  });
   const LogPosition committed = replica_.GetCertificate().position;
   std::vector<LogEntry> entries;
   while (committed.index + entries.size() < certificate.position.index) {

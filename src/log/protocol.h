@@ -9,6 +9,8 @@
 
 #include "log/entry.h"
 #include "log/log_store.h"
+#include "log/missed_replacement.h"
+#include "log/succession.h"
 #include "net/message_type.h"
 
 namespace tercet {
@@ -42,8 +44,10 @@ inline constexpr MessageType kGetCommittedIndex =
     MakeLogMessageType("log.committed_index", /*allows_former_members=*/true);
 // From the standby party to the sequencer. Returns once all three parties have accepted a later append.
 inline constexpr MessageType kAwaitHeartbeat = MakeLogMessageType("log.await_heartbeat");
-// As kFollowLog, to any coordinator that has committed a replacement.
-inline constexpr MessageType kReadReplacement = MakeLogMessageType("log.read_replacement");
+// As kFollowLog, to any coordinator that has committed a replacement. A former member gets only the
+// Succession.
+inline constexpr MessageType kReadReplacement =
+    MakeLogMessageType("log.read_replacement", /*allows_former_members=*/true);
 
 inline constexpr std::array kLogMessageTypes = {kProbeReplica,      kPromiseEpoch,     kReadTail,
                                                 kAppendEntries,     kProposeStatement, kFollowLog,
@@ -58,11 +62,13 @@ struct ReplicaSummary {
   LogPosition last;
   bool has_reconciled = false;  // as LogReplica::HasReconciled
   ReplacementEntry replacement_entry;
+  bool has_live_workers = true;  // only in the response to a probe
 
   bool HasCommittedReplacement() const { return replacement_entry.IsWithin(committed.index); }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReplicaSummary, incarnation, promised_epoch, synced_epoch,
-                                                committed, last, has_reconciled, replacement_entry)
+                                                committed, last, has_reconciled, replacement_entry,
+                                                has_live_workers)
 
 struct PromiseRequest {
   // From the probe. A replica that lost its disk has forgotten its promises, so it must reject every message
@@ -92,8 +98,10 @@ struct FollowResponse {
   CommitCertificate certificate;  // the latest
   std::string stall_reason;       // empty if the log can commit
   bool has_left = false;          // the follower is a former member, so `certificate` covers only a prefix
+  Succession succession;          // for a former member, after a replacement
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FollowResponse, entries, certificate, stall_reason, has_left)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FollowResponse, entries, certificate, stall_reason, has_left,
+                                                succession)
 
 struct LogTimeouts {
   std::chrono::milliseconds call_timeout = std::chrono::seconds(20);  // expiry causes a retry
@@ -119,9 +127,19 @@ struct LogContext {
   std::optional<PartyReplacement> replacement;  // that `parties` already reflects
   // Called under the log's lock once its state has another replacement. This log is never ready again.
   std::function<void(const PartyReplacement&)> observe_replacement;
+  Organization successor;  // of `replacement`
+  // At a former member, instead of observe_replacement. Optional.
+  std::function<void(const Succession&)> observe_succession;
+  // Whether this organization has one. Optional, and called only by the handler of a probe.
+  std::function<bool()> has_live_workers;
 
   const std::string& GetOrganization() const { return identity.GetPeer().organization; }
   ComputingParties GetFirstParties() const { return replacement ? replacement->RevertIn(parties) : parties; }
+  // Those that must have signed `certificate` if its chain has no replacement: the first parties, or after a
+  // replacement the present ones, which certify a former member's prefix.
+  ComputingParties GetPrefixSigners(const CommitCertificate& certificate) const {
+    return replacement && IsSignedBy(certificate, parties) ? parties : GetFirstParties();
+  }
 
   // For new statements and certificates, which a retired CA must not vouch for.
   std::span<const TrustStore> GetCurrentTrust() const { return std::span(trust_stores).first(1); }

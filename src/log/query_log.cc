@@ -24,7 +24,7 @@ bool IsPartyOrStandby(const LogContext& context, const std::string& organization
 std::optional<PartyReplacement> FindAwaitedReplacement(const LogContext& context, const LogReplica& replica) {
   const CommitCertificate certificate = replica.GetCertificate();
   if (replica.GetSummary().HasCommittedReplacement()) return std::nullopt;
-  return FindMissedReplacement(certificate, context.GetFirstParties());
+  return FindMissedReplacement(certificate, context.GetPrefixSigners(certificate));
 }
 
 }  // namespace
@@ -93,7 +93,11 @@ nlohmann::json QueryLog::HandleRequest(const std::string& sender, const MessageT
   if (sender != context_.parties[0] && !is_from_monitor) {
     throw UserError(fmt::format("only the sequencer, {}, may send {}", context_.parties[0], type.name));
   }
-  if (type.name == kProbeReplica.name) return replica_.GetSummary();
+  if (type.name == kProbeReplica.name) {
+    ReplicaSummary summary = replica_.GetSummary();
+    if (context_.has_live_workers) summary.has_live_workers = context_.has_live_workers();
+    return summary;
+  }
   if (type.name == kReadDeposits.name) return replica_.ListDeposits();
   if (type.name == kPromiseEpoch.name) return replica_.PromiseEpoch(request);
   if (type.name == kReadTail.name) return replica_.ReadEntries(request, replica_.GetSummary().last.index);
@@ -113,8 +117,13 @@ nlohmann::json QueryLog::HandleFormerMemberRequest(const std::string& sender, co
     return state.GetLastRelevantIndex(sender);
   });
   if (type.name == kGetCommittedIndex.name) return last_index;
-  Check(type.name == kFollowLog.name, "a former member may not send the message type");
-  return GetSequencer().ReadPrefix(request, last_index);
+  FollowResponse response;
+  if (type.name != kReadReplacement.name) {
+    Check(type.name == kFollowLog.name, "a former member may not send the message type");
+    response = GetSequencer().ReadPrefix(request, last_index);
+  }
+  if (context_.replacement) response.succession = {context_.replacement->replaced_party, context_.successor};
+  return response;
 }
 
 // After the loss of its disk, the sequencer first runs its federation file, which may list former members.
@@ -200,6 +209,7 @@ void QueryLog::WatchReplacement(const std::string& source) {
         return context_.call(source, kReadReplacement, request, context_.timeouts.call_timeout, stop_token)
             .get<FollowResponse>();
       });
+      ObserveSuccession(response.succession);
       if (!response.entries.empty())
         replica_.CommitEntries(committed, response.entries, response.certificate);
       ApplyCommittedEntries();
@@ -208,6 +218,17 @@ void QueryLog::WatchReplacement(const std::string& source) {
       spdlog::debug("event=replacement_not_read source={} cause={:?}", source, error.what());
     }
   }
+}
+
+void QueryLog::ObserveSuccession(const Succession& succession) {
+  if (succession.replaced_party.empty() || context_.replacement || !context_.observe_succession) return;
+  {
+    const std::scoped_lock lock(mutex_);
+    is_ready_ = false;
+  }
+  context_.observe_succession(succession);
+  throw EnvironmentError(fmt::format("the restart of {} after the replacement of {}",
+                                     context_.GetOrganization(), succession.replaced_party));
 }
 
 void QueryLog::FetchEntries() {
@@ -223,6 +244,7 @@ void QueryLog::FetchEntries() {
       replica_.HasReconciled();
   const FollowResponse response = CollectEntries({.known = committed, .is_long_poll = IsReady()},
                                                  std::bind_front(&QueryLog::RequestEntries, this));
+  ObserveSuccession(response.succession);
   const std::vector<LogEntry>& entries = response.entries;
   try {
     if (!entries.empty()) replica_.CommitEntries(committed, entries, response.certificate);

@@ -83,6 +83,8 @@ class QueryLog {
   // While the log is stalled, asks `source` whether the sequencer's set of parties is obsolete.
   void WatchReplacement(const std::string& source);
   FollowResponse ReadReplacement(const std::string& sender, const FollowRequest& request) const;
+  // Throws EnvironmentError if `succession` is new to this former member, whose services must then restart.
+  void ObserveSuccession(const Succession& succession);
   void ApplyCommittedEntries();
   bool IsObsolete() const { return state_.GetReplacement() && !context_.replacement; }  // requires mutex_
   // Repeats `request` until the sequencer answers, then waits for the log index in the response.

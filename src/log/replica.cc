@@ -60,7 +60,7 @@ std::vector<TrustStore> ListSignerAuthorities(const LogContext& context, const s
 bool LacksReplacement(const LogContext& context, const LogStore& store) {
   const CommitCertificate& certificate = store.GetMetadata().certificate;
   return !store.GetReplacementEntry().IsWithin(certificate.position.index) &&
-         FindMissedReplacement(certificate, context.GetFirstParties());
+         FindMissedReplacement(certificate, context.GetPrefixSigners(certificate));
 }
 
 }  // namespace
@@ -71,8 +71,9 @@ LogReplica::LogReplica(const LogContext& context, const std::filesystem::path& d
       store_(directory, context.observe_write) {
   const CommitCertificate& certificate = store_.GetMetadata().certificate;
   if (certificate.position.index > 0 && !LacksReplacement(context_, store_)) {
-    CheckComputingParties(certificate, ListRequiredSigners(certificate, context_.GetFirstParties(),
-                                                           store_.GetReplacementEntry()));
+    CheckComputingParties(certificate,
+                          ListRequiredSigners(certificate, context_.GetPrefixSigners(certificate),
+                                              store_.GetReplacementEntry()));
   }
 }
 
@@ -171,7 +172,8 @@ void LogReplica::CommitEntries(const LogPosition& previous, std::span<const LogE
                                const CommitCertificate& certificate) {
   const ReplacementEntry entry =
       FindReplacementEntry(GetSummary().replacement_entry, previous.index, entries);
-  const ComputingParties signers = ListRequiredSigners(certificate, context_.GetFirstParties(), entry);
+  const ComputingParties signers =
+      ListRequiredSigners(certificate, context_.GetPrefixSigners(certificate), entry);
   const std::string& successor = entry.replacement.successor;
   if (entry.index == 0 || context_.trust_stores.front().GetCaCertificates().contains(successor)) {
     VerifyCommitCertificate(certificate, signers, context_.GetCurrentTrust());
@@ -273,10 +275,10 @@ LogPosition LogReplica::AuditLog() const {
   }
   if (position != certificate.position) throw EnvironmentError("the log does not end at its certificate");
   if (position.index > 0) {
-    VerifyCommitCertificate(
-        certificate,
-        ListRequiredSigners(certificate, context_.GetFirstParties(), GetSummary().replacement_entry),
-        context_.trust_stores);
+    VerifyCommitCertificate(certificate,
+                            ListRequiredSigners(certificate, context_.GetPrefixSigners(certificate),
+                                                GetSummary().replacement_entry),
+                            context_.trust_stores);
   }
   return position;
 }

@@ -89,6 +89,15 @@ CommitCertificate Sequencer::CertifyReplacement(const PartyReplacement& replacem
   return {epoch.number, entry.position, signatures};
 }
 
+bool Sequencer::ReconcileReplicas() {
+  const std::vector<ReplicaSummary> probes = ProbeReplicas(nullptr);
+  if (std::ranges::all_of(probes, &ReplicaSummary::has_reconciled) ||
+      std::ranges::any_of(probes, &ReplicaSummary::HasCommittedReplacement))
+    return false;
+  StartEpoch(nullptr);
+  return true;
+}
+
 uint64_t Sequencer::SubmitProposal(Proposal proposal, bool is_command) {
   std::future<uint64_t> committed_index;
   {

@@ -42,6 +42,9 @@ class Sequencer {
   // Instead of Start, at the standby party, whose context lists it in the role of the lost one: runs one
   // epoch that ends with `replacement`, or with one that an earlier epoch has left.
   CommitCertificate CertifyReplacement(const PartyReplacement& replacement);
+  // Likewise: if one of the three replicas has restarted, runs one epoch that appends and certifies nothing,
+  // after which that replica counts as reconciled. Returns whether it ran.
+  bool ReconcileReplicas();
   // Fails all blocked and later calls.
   void Stop();
 

@@ -235,6 +235,11 @@ const LedgerContent& EgressLedger::LoadContent() {
   return *content_;
 }
 
+void EgressLedger::DropContent() {
+  const std::lock_guard file_lock(file_mutex_);
+  content_.reset();
+}
+
 bool EgressLedger::HasBatchStart(uint64_t log_index) {
   const std::lock_guard file_lock(file_mutex_);
   return LoadContent().started_batches.contains(log_index);

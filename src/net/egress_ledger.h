@@ -86,6 +86,8 @@ class EgressLedger {
   void Flush();
   // Everything recorded in this file, by earlier processes too. Only the first call reads the file.
   EgressTotals GetTotals();
+  // After a repair of the file: the next call reads it again.
+  void DropContent();
   bool HasBatchStart(uint64_t log_index);
   bool HasMark(const std::string& mark);
   // All, or only that of `batch_id`.

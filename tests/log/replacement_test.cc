@@ -89,6 +89,26 @@ TEST_F(ReplacementTest, TwoRestartedSurvivorsReplaceNobody) {
   EXPECT_THAT(cluster_.ListSnapshotIds(0), ElementsAre("before"));
 }
 
+TEST_F(ReplacementTest, SurvivorsThatLoseTheirDisksInTurnKeepTheLog) {
+  ASSERT_TRUE(WaitUntil([&] { return GetSummary(kStandby).has_reconciled; }));
+  // The survivors do not confirm the loss yet.
+  cluster_.SetFilter([](const LogMessage& message) {
+    return message.type.name == kProbeReplica.name && !message.request.is_null() ? Delivery::kDropRequest
+                                                                                 : Delivery::kNormal;
+  });
+  cluster_.StopNode(2);
+  for (const size_t node : {size_t{0}, kStandby, size_t{1}}) {
+    cluster_.StopNode(node);
+    cluster_.WipeDisk(node);
+    cluster_.StartNode(node);
+    ASSERT_TRUE(WaitUntil([&] { return GetSummary(node).has_reconciled; })) << node;
+  }
+  cluster_.SetFilter({});
+  for (const size_t node : {size_t{0}, size_t{1}, kStandby}) RestartWithReplacement(node);
+  cluster_.AddSnapshot(1, "after");
+  EXPECT_THAT(cluster_.ListSnapshotIds(0), ElementsAre("before", "after"));
+}
+
 TEST_F(ReplacementTest, OldPartiesRollAnInterruptedReplacementForward) {
   bool is_interrupted = false;
   cluster_.SetFilter([&](const LogMessage& message) {

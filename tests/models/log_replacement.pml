@@ -128,7 +128,7 @@ proctype run_epoch(byte epoch; byte excluded) {
 #endif
   byte pending = (epoch == 1 -> 0 : quorum), best_rank, unreconciled_count;
   short log, prefix;
-  bool has_batch, has_deposit, is_standby_waiting;
+  bool has_batch, has_deposit, is_standby_waiting, is_copy_only;
   do
   :: DELIVER_ANY(CAN_PROMISE, promise_epoch)
   :: DELIVER_ANY(CAN_WRITE, write_log)
@@ -142,6 +142,11 @@ proctype run_epoch(byte epoch; byte excluded) {
       append_deposit();
       best_rank = 0; unreconciled_count = 0; phase = WRITING; pending = quorum
     }
+  :: d_step { /* The standby only copies the log, so that a restarted replica counts as reconciled. */
+      pending == 0 && phase == PROMISING && unreconciled_count <= MAX_UNRECONCILED && excluded != STANDBY ->
+      is_copy_only = true; best_rank = 0; unreconciled_count = 0; phase = WRITING; pending = quorum
+    }
+  :: atomic { pending == 0 && is_copy_only -> end_epoch(); break }
   :: d_step {
       pending == 0 && phase == READING_DEPOSITS ->
       append_deposit();
@@ -149,7 +154,7 @@ proctype run_epoch(byte epoch; byte excluded) {
       has_batch = true; phase = WRITING; pending = quorum
     }
   :: atomic {
-      pending == 0 && phase == WRITING ->
+      pending == 0 && phase == WRITING && !is_copy_only ->
       publish_certificate();
       unreconciled_nodes = unreconciled_nodes & ~(is_standby_waiting << STANDBY);
       is_standby_waiting = false;

@@ -211,9 +211,14 @@ AuditReport AuditOrganization(const CoordinatorContext& context, EgressAttributi
   } catch (const std::runtime_error& error) {
     throw UserError(fmt::format("the stored log fails verification: {}", error.what()));
   }
-  AuditReport report = CollectEgress(context, attribution, std::nullopt, kCallTimeout);
-  ledgers.CheckLedgers();
-  report.missing_ledgers = ledgers.ListMissingLedgers(std::exchange(report.unreachable_nodes, {}));
+  AuditReport report;
+  uint64_t repair_count = 0;
+  do {
+    repair_count = ledgers.GetRepairCount();
+    report = CollectEgress(context, attribution, std::nullopt, kCallTimeout);
+    ledgers.CheckLedgers();
+    report.missing_ledgers = ledgers.ListMissingLedgers(std::exchange(report.unreachable_nodes, {}));
+  } while (repair_count != ledgers.GetRepairCount());
   for (const MissingLedger& ledger : report.missing_ledgers) {
     if (!ledger.is_lost) report.unreachable_nodes.push_back(ledger.node);
   }

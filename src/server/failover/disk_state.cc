@@ -153,11 +153,15 @@ void DiskStateStore::WriteFile() {
   is_stored_ = true;
 }
 
+bool HasStateVersion(const std::filesystem::path& state_directory) {
+  std::error_code error;
+  return std::filesystem::exists(state_directory / kFileName, error);
+}
+
 void SupersedeFormerStandby(const std::filesystem::path& state_directory) {
   try {
-    if (!GetSystemFileSystem().Exists(state_directory / kFileName)) return;
     DiskStateStore store(state_directory);
-    // This disk may be a backup from an earlier term than the standby's. The time exceeds every such term.
+    // This disk may be new, or a backup from an earlier term than the standby's. The time exceeds every term.
     store.StoreVersion({.term = std::max<uint64_t>(store.GetState().version.term + 1, std::time(nullptr))});
   } catch (const EnvironmentError& error) {
     spdlog::warn("event=state_version_not_stored cause={:?}", error.what());

@@ -63,8 +63,10 @@ class DiskStateStore {
   bool is_outdated_ = false;
 };
 
-// For the start of a coordinator without voters, whose writes have no versions: makes its disk newer than
-// that of an earlier standby. Does nothing if it never had one.
+bool HasStateVersion(const std::filesystem::path& state_directory);
+
+// For a coordinator without voters, whose writes have no versions: makes its disk newer than
+// that of an earlier standby, of which a replaced disk has no trace.
 void SupersedeFormerStandby(const std::filesystem::path& state_directory);
 
 }  // namespace tercet

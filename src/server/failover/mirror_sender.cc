@@ -95,7 +95,10 @@ void MirrorSender::SendDifferingFile(Session& session, const std::string& path,
   if (path == kLedgerFileName) {
     const bool is_repaired =
         copy.byte_count > 0 && RepairLedger(own_path, ReadMirroredFile(session, path, copy.byte_count));
-    if (is_repaired) spdlog::warn("event=file_repaired_from_mirror path={}", own_path.string());
+    if (is_repaired) {
+      ++ledger_repair_count_;
+      spdlog::warn("event=file_repaired_from_mirror path={}", own_path.string());
+    }
     return SendFile(session, path, is_repaired && ComputeFileDigest(own_path, copy.byte_count) == copy);
   }
   if (!GetSystemFileSystem().Exists(own_path)) return SendFile(session, path, /*is_append=*/false);
@@ -234,6 +237,7 @@ void MirrorSender::CopyState(const LogReader& read_log, const std::stop_token& s
     });
     if (!is_open) return;
   }
+  has_compared_files_ = true;
   for (bool is_log_copied = false, is_first = true; is_open && !is_log_copied; is_first = false) {
     read_log([&](const LogStore& store) {
       run_step([&](Session& session) {

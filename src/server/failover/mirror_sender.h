@@ -8,6 +8,7 @@
 // version than the active one's lacks a write that may have been acknowledged.
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <functional>
 #include <map>
@@ -40,6 +41,10 @@ class MirrorSender {
   void HandOverTerm(const DiskState& peer_disk, const std::stop_token& stop_token);
   // A line for `tercet doctor`. Throws EnvironmentError with the cause if no takeover is possible now.
   std::string CheckTakeover();
+  // Whether every file has been compared with the mirror's in this term, and repaired from it if necessary.
+  bool HasComparedFiles() const { return has_compared_files_; }
+  // How often the mirror has repaired the egress ledger in this term.
+  uint64_t GetLedgerRepairCount() const { return ledger_repair_count_; }
   const Election& GetElection() const { return election_; }
 
  private:
@@ -78,6 +83,8 @@ class MirrorSender {
   Transport& transport_;
   const Endpoint endpoint_;
   const std::filesystem::path state_directory_;
+  std::atomic<bool> has_compared_files_ = false;
+  std::atomic<uint64_t> ledger_repair_count_ = 0;
   std::mutex mutex_;  // locked after the log's
   std::optional<Session> session_;
   uint64_t write_count_ = 0;

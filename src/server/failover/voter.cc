@@ -1,5 +1,7 @@
 #include "server/failover/voter.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <ctime>
 
@@ -90,6 +92,16 @@ Vote Voter::AcceptRecord(const ElectionRecord& record) {
 void Voter::StoreState(const VoterState& state) {
   store_.WriteValue(kStateKey, nlohmann::json(state).dump());
   state_ = state;
+}
+
+void RemoveVoterState(const std::filesystem::path& directory) {
+  try {
+    if (!GetSystemFileSystem().Exists(directory)) return;
+    ChecksummedStore(directory).RemoveValue(kStateKey);
+    GetSystemFileSystem().Sync(directory);
+  } catch (const EnvironmentError& error) {
+    spdlog::warn("event=voter_not_removed cause={:?}", error.what());
+  }
 }
 
 }  // namespace tercet

@@ -53,4 +53,8 @@ class Voter {
   std::chrono::nanoseconds lease_end_;
 };
 
+// For the start of a worker without voters. If it was the witness and becomes it again, its stored exclusion
+// would otherwise let a former standby serve without comparing its disk with the coordinator's.
+void RemoveVoterState(const std::filesystem::path& directory);
+
 }  // namespace tercet

@@ -56,7 +56,7 @@ constexpr std::chrono::seconds kFailureExchangeInterval{5};
 constexpr int kStartupHeartbeatCount = 4;
 
 LogContext MakeLogContext(Transport& transport, const Federation& federation, const NodeOptions& options,
-                          const PolicySource& policy_source) {
+                          const PolicySource& policy_source, std::function<bool()> has_live_workers) {
   LogCall call = [&](const std::string& organization, const MessageType& type, const nlohmann::json& request,
                      milliseconds timeout, const std::stop_token& stop_token) {
     const Endpoint endpoint{organization, federation.organizations.at(organization).coordinator_address};
@@ -82,7 +82,11 @@ LogContext MakeLogContext(Transport& transport, const Federation& federation, co
           std::move(observe_write),
           federation.standby_party,
           federation.replacement,
-          policy_source.request_replacement};
+          policy_source.request_replacement,
+          federation.replacement ? federation.organizations.at(federation.replacement->successor)
+                                 : Organization{},
+          policy_source.request_succession,
+          std::move(has_live_workers)};
 }
 
 // Connects the services to the transport, the listeners and the loops.
@@ -97,7 +101,9 @@ class Coordinator : public Node {
         mirror_(options.mirror),
         has_lease_(options.has_lease),
         transport_(std::move(transport_options)),
-        log_(MakeLogContext(transport_, federation_, options, policy_source), config.state_directory / "log"),
+        log_(MakeLogContext(transport_, federation_, options, policy_source,
+                            [this] { return !context_.ListLiveWorkers().empty(); }),
+             config.state_directory / "log"),
         runtime_(std::make_unique<RuntimeCoordinator>(
             transport_, federation_,
             RuntimeCoordinatorOptions{
@@ -115,14 +121,14 @@ class Coordinator : public Node {
                  plan_cache_,
                  stop_source_.get_token(),
                  config.replica_count},
-        replicas_(context_, options.list_loss_timeout),
+        replicas_(context_, options.list_loss_timeout, policy_source.request_service_restart),
         size_publisher_(context_, replicas_),
         compactor_(context_, replicas_, options.compaction_delay),
         ledger_marks_(context_),
         output_shares_(context_, ledger_marks_, share_replicas_, options.scrub_interval),
         answers_(context_),
         egress_attribution_(context_, ledger_marks_),
-        ledger_registry_(context_, ledger_marks_, replicas_.GetWorkers()),
+        ledger_registry_(context_, ledger_marks_, replicas_.GetWorkers(), mirror_),
         policy_service_(context_, answers_, policy_source),
         executor_(context_, replicas_, output_shares_, egress_attribution_),
         status_service_(context_, executor_, answers_) {
@@ -483,6 +489,13 @@ class Coordinator : public Node {
                      [this] { answers_.OpenCommittedOutputs(); });
     loops_.StartLoop("the registration of egress ledgers", false, kLoopInterval,
                      [this] { ledger_registry_.UpdateLedgers(/*asks_all=*/false); });
+    // Only after the recovery, since until then a former standby's disk is better than an empty one.
+    if (mirror_ == nullptr) {
+      loops_.StartLoop("the version of the disk", false, kLoopInterval, [this] {
+        if (!loops_.FindPendingRecovery() && !HasStateVersion(context_.state_directory))
+          SupersedeFormerStandby(context_.state_directory);
+      });
+    }
     loops_.StartLoop("the exchange of ledger marks", false, kLoopInterval,
                      [this] { ledger_marks_.UpdateWitnesses(); });
     loops_.StartLoop("the update of the policy", true, kLoopInterval,

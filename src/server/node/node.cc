@@ -10,6 +10,8 @@
 #include "common/directory_lock.h"
 #include "common/threads.h"
 #include "server/failover/disk_state.h"
+#include "server/failover/mirrored_files.h"
+#include "server/failover/voter.h"
 #include "server/node/coordinator.h"
 #include "server/node/voting_node.h"
 #include "server/node/worker.h"
@@ -34,10 +36,14 @@ class RestartableNode : public Node {
         policies_(config.state_directory),
         previous_file_hash_(policies_.ReadFileHash()),
         policy_(policies_.FindCurrentPolicy(file_federation_.policy_hash)),
-        replacement_(LoadReplacement(config.state_directory)) {
+        replacement_(LoadReplacement(config.state_directory)),
+        succession_(LoadSuccession(config.state_directory)) {
     std::filesystem::permissions(config.state_directory, std::filesystem::perms::owner_all);
-    if (config.role == Role::kCoordinator && config.voter_addresses.empty())
+    if (config.role == Role::kCoordinator && config.voter_addresses.empty() &&
+        HasStateVersion(config.state_directory))
       SupersedeFormerStandby(config.state_directory);
+    if (config.role == Role::kWorker && config.voter_addresses.empty())
+      RemoveVoterState(config.state_directory / kVoterDirectoryName);
     StartServices();
     restart_thread_ = std::jthread([this](const std::stop_token& stop_token) { ServeRestarts(stop_token); });
   }
@@ -64,6 +70,12 @@ class RestartableNode : public Node {
     std::ignore = MakeTransportOptions(config_, MakeFederation(document));
   }
 
+  void RequestRestart() {
+    const std::scoped_lock lock(mutex_);
+    is_restart_requested_ = true;
+    restart_requested_.notify_all();
+  }
+
   void RequestPolicy(const PolicyDocument& document) {
     const std::scoped_lock lock(mutex_);
     policy_ = document;
@@ -78,16 +90,34 @@ class RestartableNode : public Node {
     restart_requested_.notify_all();
   }
 
+  void RequestSuccession(const Succession& succession) {
+    const std::scoped_lock lock(mutex_);
+    if (succession_) return;
+    succession_ = succession;
+    is_restart_requested_ = true;
+    restart_requested_.notify_all();
+  }
+
   void StartServices() {
     std::unique_lock lock(mutex_);
     is_restart_requested_ = false;
     const std::optional<PolicyDocument> document = policy_;
     Federation federation = MakeFederation(document);
+    const std::optional<Succession> succession = succession_;
+    if (succession) {
+      replacement_ = succession->GetReplacement();
+      const std::string& name = succession->successor.name;
+      if (!federation.organizations.contains(name)) {
+        federation.organizations[name] = MergeOrganizations(
+            LoadMemberFile(config_.federation_file.parent_path(), name), succession->successor);
+      }
+    }
     // If the successor joined by a vote, a coordinator first takes the policy that lists it from its log.
     if (replacement_ &&
         (config_.role != Role::kCoordinator || federation.organizations.contains(replacement_->successor)))
       federation.replacement = replacement_;
     lock.unlock();
+    if (succession) StoreSuccession(*succession, config_.state_directory);
     if (federation.replacement) {
       StoreReplacement(*federation.replacement, config_.state_directory);
       federation.computing_parties = federation.replacement->ApplyTo(federation.computing_parties);
@@ -104,7 +134,9 @@ class RestartableNode : public Node {
                               previous_file_hash_,
                               std::bind_front(&RestartableNode::RequestPolicy, this),
                               std::bind_front(&RestartableNode::RequestReplacement, this),
-                              [this](const PolicyDocument& next) { CheckPolicy(next); }};
+                              std::bind_front(&RestartableNode::RequestSuccession, this),
+                              [this](const PolicyDocument& next) { CheckPolicy(next); },
+                              std::bind_front(&RestartableNode::RequestRestart, this)};
     try {
       policies_.SetCurrentPolicy(source.file_policy, document);
     } catch (const EnvironmentError& error) {
@@ -148,6 +180,7 @@ class RestartableNode : public Node {
   bool is_restart_requested_ = false;
   std::optional<PolicyDocument> policy_;  // instead of the file's
   std::optional<PartyReplacement> replacement_;
+  std::optional<Succession> succession_;  // only at a coordinator that learned of it as a former member
   std::unique_ptr<Node> services_;
   std::jthread restart_thread_;
 };

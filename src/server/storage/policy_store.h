@@ -8,6 +8,7 @@
 #include <string>
 
 #include "catalog/federation.h"
+#include "log/succession.h"
 #include "server/storage/checksummed_store.h"
 #include "server/storage/policy_file.h"
 
@@ -22,8 +23,12 @@ struct PolicySource {
   std::function<void(const PolicyDocument&)> request_restart;
   // Likewise, with the same policy and other computing parties.
   std::function<void(const PartyReplacement&)> request_replacement;
+  // Likewise, at a former member.
+  std::function<void(const Succession&)> request_succession;
   // Throws UserError if this node could not start with that policy.
   std::function<void(const PolicyDocument&)> check_policy;
+  // As request_restart, with the same policy.
+  std::function<void()> request_service_restart;
 };
 
 // Whether a node that runs `federation` must restart to run `document`: it has another policy, or a later CA

@@ -8,6 +8,7 @@ namespace {
 
 const std::string kDirectoryName = "replacement";
 const std::string kKey = "version1";
+const std::string kSuccessionKey = "succession";
 
 }  // namespace
 
@@ -22,6 +23,18 @@ void StoreReplacement(const PartyReplacement& replacement, const std::filesystem
   GetSystemFileSystem().Remove(state_directory / "runtime");
   GetSystemFileSystem().Sync(state_directory);
   ChecksummedStore(state_directory / kDirectoryName).WriteValue(kKey, nlohmann::json(replacement).dump());
+}
+
+std::optional<Succession> LoadSuccession(const std::filesystem::path& state_directory) {
+  const auto text = ChecksummedStore(state_directory / kDirectoryName).ReadRestorableValue(kSuccessionKey);
+  if (!text) return std::nullopt;
+  return nlohmann::json::parse(*text).get<Succession>();
+}
+
+void StoreSuccession(const Succession& succession, const std::filesystem::path& state_directory) {
+  if (LoadSuccession(state_directory)) return;
+  ChecksummedStore(state_directory / kDirectoryName)
+      .WriteValue(kSuccessionKey, nlohmann::json(succession).dump());
 }
 
 }  // namespace tercet

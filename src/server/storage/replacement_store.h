@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "catalog/federation.h"
+#include "log/succession.h"
 
 namespace tercet {
 
@@ -13,5 +14,9 @@ std::optional<PartyReplacement> LoadReplacement(const std::filesystem::path& sta
 // First deletes the checkpoints and index caches, so that no attempt spans two sets of parties (I11). The
 // node's services must not be running.
 void StoreReplacement(const PartyReplacement& replacement, const std::filesystem::path& state_directory);
+
+// For the coordinator of a former member, which could not verify its log without the successor's CA.
+std::optional<Succession> LoadSuccession(const std::filesystem::path& state_directory);
+void StoreSuccession(const Succession& succession, const std::filesystem::path& state_directory);
 
 }  // namespace tercet

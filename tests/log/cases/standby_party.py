@@ -163,11 +163,46 @@ def case_two_restarts_before_replacement(federation: Federation) -> None:
     check_answer(federation, "sum.sql", "7", 30)
 
 
+def case_successive_restarts_before_replacement(federation: Federation) -> None:
+    """A lost party is replaced, also if the three remaining coordinators restart one after the other."""
+    start_federation(federation, SCHEMA, format_owners("b"), "abcd", STANDBY_KEYS.replace("10", "20"))
+    federation.load_table("b", "t", "SELECT 7 AS amount")
+    federation.approve_query(federation.write_file("sum.sql", SUM_SQL), ["b"])
+    wait_for_event(federation, "d/coordinator", "standby_party_ready")
+    log_path = federation.state_directory / "d/coordinator.log"
+    federation.control_nodes("kill", "c")
+    for name in "adb":
+        offset = len(log_path.read_text())
+        federation.control_nodes("restart", f"{name}/coordinator")
+        has_event = wait_until(
+            lambda offset=offset: re.search(
+                "event=(replicas_reconciled|party_replaced)", log_path.read_text()[offset:]
+            ),
+            60,
+        )
+        check_condition(has_event, f"the reconciliation of {name}", "a timeout")
+    check_answer(federation, "sum.sql", "7", 90)
+
+
 def case_party_without_workers(federation: Federation) -> None:
     """The standby party replaces a party whose workers are all lost, although its coordinator runs."""
     start_with_standby_party(federation)
     federation.control_nodes("kill", "c/worker1")
-    check_answer(federation, "sum.sql", "7", 30)
+    check_answer(federation, "sum.sql", "7", 90)
+
+
+def case_sequencer_without_workers(federation: Federation) -> None:
+    """Likewise for the first party, but not while the standby party has no worker either."""
+    start_with_standby_party(federation)
+    federation.control_nodes("kill", "a/worker1", "d/worker1")
+    for name in "bc":
+        wait_for_event(federation, f"{name}/coordinator", "party_lost")
+    log_path = federation.state_directory / "d/coordinator.log"
+    is_lost = wait_until(lambda: "event=party_lost" in log_path.read_text(), 3)
+    check_condition(not is_lost, "no replacement by a party without workers", log_path.read_text())
+    federation.control_nodes("restart", "d/worker1")
+    check_answer(federation, "sum.sql", "7", 90)
+    wait_for_event(federation, "a/coordinator", "party_replaced")
 
 
 def case_large_public_table_of_replaced_publisher(federation: Federation) -> None:

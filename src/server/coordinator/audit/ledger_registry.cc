@@ -8,6 +8,7 @@
 #include "common/threads.h"
 #include "server/api/node_report.h"
 #include "server/coordinator/snapshots/logged_catalog.h"
+#include "server/failover/mirror_sender.h"
 
 namespace tercet {
 namespace {
@@ -63,10 +64,11 @@ uint64_t FindForgottenBatch(const CoordinatorContext& context, uint64_t known_in
 }  // namespace
 
 LedgerRegistry::LedgerRegistry(const CoordinatorContext& context, LedgerMarks& marks,
-                               const StorageWorkers& workers)
+                               const StorageWorkers& workers, const MirrorSender* mirror)
     : context_(context),
       marks_(marks),
       workers_(workers),
+      mirror_(mirror),
       store_(context.state_directory / "ledger_registry", context.file_system) {
   try {
     if (context_.transport.GetEgressLedger().IsNew()) store_.WriteValue(kNewLedgerKey, "");
@@ -75,18 +77,31 @@ LedgerRegistry::LedgerRegistry(const CoordinatorContext& context, LedgerMarks& m
   }
 }
 
-LedgerRegistry::Content LedgerRegistry::LoadContent(uint64_t last_batch_index) const {
+bool LedgerRegistry::ObserveRepairs() {
+  if (mirror_ == nullptr) return false;
+  const bool has_compared_files = mirror_->HasComparedFiles();  // first, since the repairs precede it
+  if (const uint64_t count = mirror_->GetLedgerRepairCount(); count != repair_count_) {
+    context_.transport.GetEgressLedger().DropContent();
+    repair_count_ = count;
+  }
+  return has_compared_files && std::exchange(awaits_mirror_, false);
+}
+
+LedgerRegistry::Content LedgerRegistry::LoadContent(uint64_t last_batch_index) {
   Content content;
   const std::optional<std::string> text = store_.ReadRestorableValue(kKey);
   if (text) content = nlohmann::json::parse(*text);
   // It may have listed losses, and workers that are down.
   const bool is_registry_corrupt = !text && std::ranges::count(store_.ListKeys(), kKey) > 0;
+  loaded_content_ = is_registry_corrupt ? std::nullopt : std::optional(content);
+  stored_content_.reset();
   EgressLedger& ledger = context_.transport.GetEgressLedger();
   const std::string& name = context_.transport.GetIdentity().GetPeer().name;
   const uint64_t corrupt_line_count = ledger.GetState("").corrupt_line_count;
+  // Once the mirror has added the earlier lines, the batches' starts and marks show whether any are missing.
+  const bool is_new = repair_count_ == 0 && (ledger.IsNew() || store_.ReadRestorableValue(kNewLedgerKey));
   if (std::exchange(content.corrupt_line_count, corrupt_line_count) < corrupt_line_count ||
-      (is_registry_corrupt && last_batch_index > 0) ||
-      ((ledger.IsNew() || store_.ReadRestorableValue(kNewLedgerKey)) && HasSentData(context_)))
+      (is_registry_corrupt && last_batch_index > 0) || (is_new && HasSentData(context_)))
     content.losses[name] = last_batch_index;
   if (const uint64_t index =
           FindForgottenBatch(context_, content.losses.contains(name) ? content.losses.at(name) : 0))
@@ -105,7 +120,9 @@ void LedgerRegistry::UpdateLedgers(bool asks_all) {
     next_poll_time_ = now + kPollInterval;
     asks_all = true;
   }
-  Content content = content_ ? *content_ : LoadContent(last_batch_index);
+  // Without an unstored loss there is nothing to withdraw, and a new ledger may since have sent data.
+  if (ObserveRepairs() && has_unstored_loss_) is_loaded_ = false;
+  Content content = is_loaded_ ? content_.value() : LoadContent(last_batch_index);
   if (const uint64_t lost_index = marks_.FindLostIndex()) {
     uint64_t& index = content.losses[context_.transport.GetIdentity().GetPeer().name];
     index = std::max(index, lost_index);
@@ -138,10 +155,28 @@ void LedgerRegistry::UpdateLedgers(bool asks_all) {
     const std::scoped_lock lock(mutex_);
     content_ = content;
   }
+  is_loaded_ = true;
+  StoreContent(std::move(content));
+}
+
+void LedgerRegistry::StoreContent(Content content) {
+  const std::string& name = context_.transport.GetIdentity().GetPeer().name;
+  const auto get_own_loss = [&](const Content& source) {
+    return source.losses.contains(name) ? std::optional(source.losses.at(name)) : std::nullopt;
+  };
+  has_unstored_loss_ =
+      awaits_mirror_ && (!loaded_content_ || get_own_loss(content) != get_own_loss(*loaded_content_));
+  // The next start finds the same damage, unless the mirror repairs it.
+  if (has_unstored_loss_) {
+    if (!loaded_content_) return;
+    content.losses.erase(name);
+    if (const std::optional<uint64_t> index = get_own_loss(*loaded_content_)) content.losses[name] = *index;
+    content.corrupt_line_count = loaded_content_->corrupt_line_count;
+  }
   if (content == stored_content_) return;
   try {
     store_.WriteValue(kKey, nlohmann::json(content).dump());
-    if (!stored_content_) store_.RemoveValue(kNewLedgerKey);
+    if (!stored_content_ && !has_unstored_loss_) store_.RemoveValue(kNewLedgerKey);
     stored_content_ = content;
   } catch (const EnvironmentError& error) {
     spdlog::debug("event=ledger_registry_not_stored cause={:?}", error.what());  // the next update retries

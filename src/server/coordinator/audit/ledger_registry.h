@@ -2,6 +2,7 @@
 // rolled back or corrupt (format: docs/log.md).
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <map>
 #include <mutex>
@@ -16,10 +17,15 @@
 
 namespace tercet {
 
-// Thread-safe.
+class MirrorSender;
+
+// Thread-safe. With a standby, a loss of the coordinator's own ledger is reported at once, but stored only
+// once the mirror has had the chance to repair it.
 class LedgerRegistry {
  public:
-  LedgerRegistry(const CoordinatorContext& context, LedgerMarks& marks, const StorageWorkers& workers);
+  // `mirror` is null without a standby.
+  LedgerRegistry(const CoordinatorContext& context, LedgerMarks& marks, const StorageWorkers& workers,
+                 const MirrorSender* mirror);
 
   // Registers the ledgers of the live workers. Asks known workers every 2 s, when a batch begins or
   // ends, and if `asks_all`.
@@ -29,6 +35,8 @@ class LedgerRegistry {
   // The ledgers that were lost, and those of `unreachable_workers` and of registered workers that are down.
   // That of a retired worker counts as lost.
   std::vector<MissingLedger> ListMissingLedgers(const std::vector<std::string>& unreachable_workers) const;
+  // Grows when a repair changes the rows of the coordinator's ledger, before that can end a loss.
+  uint64_t GetRepairCount() const { return repair_count_; }
 
   // RuntimeCoordinator::ListWorkers, and the registered workers that have been silent since this start.
   // Without the retired ones.
@@ -54,16 +62,25 @@ class LedgerRegistry {
     NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(Content, workers, losses, corrupt_line_count)
   };
 
-  Content LoadContent(uint64_t last_batch_index) const;
+  // These three require update_mutex_. This one returns whether the registry must be loaded again.
+  bool ObserveRepairs();
+  Content LoadContent(uint64_t last_batch_index);
+  void StoreContent(Content content);
 
   const CoordinatorContext& context_;
   LedgerMarks& marks_;
   const StorageWorkers& workers_;
+  const MirrorSender* const mirror_;
   ChecksummedStore store_;
+  std::atomic<uint64_t> repair_count_ = 0;
   std::mutex update_mutex_;  // locked before mutex_, which guards content_ and is not held during calls
   mutable std::mutex mutex_;
   std::optional<Content> content_;
+  std::optional<Content> loaded_content_;  // as read; std::nullopt if the file is corrupt
   std::optional<Content> stored_content_;
+  bool awaits_mirror_ = mirror_ != nullptr;
+  bool has_unstored_loss_ = false;  // that the mirror may repair
+  bool is_loaded_ = false;
   std::chrono::steady_clock::time_point next_poll_time_;
   std::pair<uint64_t, size_t> polled_batches_;  // the last batch's index, and the number of unfinished ones
 };

@@ -9,14 +9,40 @@
 #include "log/record_json.h"
 
 namespace tercet {
+namespace {
+
+// The keys of `name` in this party's votes on its departures, latest first. A successor that joined after
+// them takes those of the party that it has replaced.
+std::vector<Organization> ListVotedKeys(const CoordinatorContext& context, const std::string& name) {
+  std::vector<std::string> voters = {context.organization};
+  const std::optional<PartyReplacement>& replacement = context.federation.replacement;
+  if (replacement && replacement->successor == context.organization)
+    voters.push_back(replacement->replaced_party);
+  return context.log.ReadState([&](const LogState& state) {
+    std::vector<Organization> keys;
+    for (const std::string& voter : voters) {
+      for (const PolicyAdoption& adoption :
+           std::views::reverse(state.GetPolicyChanges().ListAdoptions(voter))) {
+        if (const auto& leaving = adoption.vote.leaving_organizations; leaving.contains(name))
+          keys.push_back(leaving.at(name));
+      }
+      if (!keys.empty()) break;
+    }
+    return keys;
+  });
+}
+
+}  // namespace
 
 FormerRecipients::FormerRecipients(const CoordinatorContext& context, const PolicySource& source)
     : context_(context),
       source_(source),
       store_(context.state_directory / "member_keys", context.file_system) {
-  if (!context.FindParty(context.organization)) return;
+  if (!context.FindParty(context.organization) && context.organization != context.federation.standby_party)
+    return;
   for (const auto& [name, organization] : context.federation.organizations) {
-    if (context.FindParty(name)) continue;
+    // With a standby party, any party can be replaced, and then leave.
+    if (context.FindParty(name) && context.federation.standby_party.empty()) continue;
     const std::string text =
         nlohmann::json(organization).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
     try {
@@ -29,17 +55,11 @@ FormerRecipients::FormerRecipients(const CoordinatorContext& context, const Poli
 
 Organization FormerRecipients::LoadKeys(const std::string& name) const {
   Organization keys = LoadMemberFile(source_.file->GetDirectory(), name);
-  const auto merge_keys = [&](const std::map<std::string, Organization>& organizations) {
-    if (organizations.contains(name)) keys = MergeOrganizations(keys, organizations.at(name));
-  };
   if (const std::optional<std::string> text = store_.ReadRestorableValue(name))
     keys = MergeOrganizations(keys, nlohmann::json::parse(*text));
-  context_.log.ReadState([&](const LogState& state) {
-    for (const PolicyAdoption& adoption :
-         std::views::reverse(state.GetPolicyChanges().ListAdoptions(context_.organization)))
-      merge_keys(adoption.vote.leaving_organizations);
-  });
-  merge_keys(source_.file_policy.organizations);
+  for (const Organization& voted : ListVotedKeys(context_, name)) keys = MergeOrganizations(keys, voted);
+  if (const auto& listed = source_.file_policy.organizations; listed.contains(name))
+    keys = MergeOrganizations(keys, listed.at(name));
   return keys;
 }
 
@@ -67,12 +87,8 @@ void FormerRecipients::UpdateAccess() {
       std::vector<std::string> renewed;
       if (const std::optional<std::string> text = store_.ReadRestorableValue(name))
         renewed = nlohmann::json::parse(*text).get<Organization>().retired_ca_certificates;
-      context_.log.ReadState([&](const LogState& state) {
-        for (const PolicyAdoption& adoption : state.GetPolicyChanges().ListAdoptions(context_.organization)) {
-          if (const auto& leaving = adoption.vote.leaving_organizations; leaving.contains(name))
-            std::ranges::copy(leaving.at(name).retired_ca_certificates, std::back_inserter(renewed));
-        }
-      });
+      for (const Organization& voted : ListVotedKeys(context_, name))
+        std::ranges::copy(voted.retired_ca_certificates, std::back_inserter(renewed));
       if (std::ranges::any_of(keys.retired_ca_certificates, [&](const std::string& retired) {
             const bool is_renewed = std::ranges::any_of(renewed, std::bind_front(IsSameCertificate, retired));
             return (is_renewed ? IsSameCertificate : IsSameAuthority)(retired, keys.ca_certificate);

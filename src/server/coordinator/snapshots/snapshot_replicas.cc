@@ -40,9 +40,11 @@ void AssessSnapshot(const std::string& snapshot_id, const Snapshot& snapshot, co
 }  // namespace
 
 SnapshotReplicas::SnapshotReplicas(const CoordinatorContext& context,
-                                   std::chrono::milliseconds list_loss_timeout)
+                                   std::chrono::milliseconds list_loss_timeout,
+                                   std::function<void()> request_restart)
     : context_(context),
       list_loss_timeout_(list_loss_timeout),
+      request_restart_(std::move(request_restart)),
       workers_(context),
       lists_(context),
       collector_(context, workers_, lists_) {}
@@ -107,7 +109,7 @@ Snapshot SnapshotReplicas::LoadSnapshot(const std::string& snapshot_id) {
   if (logged.list_id != snapshot_id) {
     snapshot.compaction_id = logged.list_id;
     const std::scoped_lock lock(health_mutex_);
-    loaded_compaction_ids_.insert(logged.list_id);
+    compacted_snapshot_ids_.insert(snapshot_id);
   }
   return snapshot;
 }
@@ -164,6 +166,7 @@ void SnapshotReplicas::RepairReplicas() {
     snapshots = ListLiveSnapshots();
     inventories = workers_.CollectInventories();
   } while (RevertLostCompactions(snapshots, inventories));
+  RestartBatchesOfRevertedLists(snapshots);
   const ReplicaCounts counts = CountReplicas(inventories);
   std::erase_if(cached_lists_, [&](const auto& entry) {
     return std::ranges::count(snapshots, entry.first.second, &LoggedSnapshot::list_id) == 0;
@@ -204,6 +207,7 @@ void SnapshotReplicas::RepairReplicas() {
       lists_.RepairList(snapshot.list_id, inventories);
     });
   }
+  for (const std::string& snapshot_id : revertible_ids_) health.lost_snapshot_ids.erase(snapshot_id);
   health.domain_spread = MeasureDomainSpread(own_segment_ids, inventories);
   {
     const std::scoped_lock lock(health_mutex_);
@@ -216,33 +220,20 @@ void SnapshotReplicas::RepairReplicas() {
 bool SnapshotReplicas::RevertLostCompactions(const std::vector<LoggedSnapshot>& snapshots,
                                              const std::vector<WorkerInventory>& inventories) {
   bool has_changed = false;
+  revertible_ids_.clear();
   for (const LoggedSnapshot& snapshot : snapshots) {
     const std::string& snapshot_id = snapshot.record->snapshot_id;
     const auto has_first_list = [&](const WorkerInventory& inventory) {
       return inventory.items.list_ids.contains(snapshot_id);
     };
-    // A batch keeps the list with which this process starts it. Its tasks that read another list at an
-    // earlier process run again, by LocalSettings::compaction_ids (I11).
-    const auto may_be_loaded = [&] {
-      const auto has_list = [&](const WorkerInventory& inventory) {
-        return inventory.items.list_ids.contains(snapshot.list_id);
-      };
-      if (std::ranges::any_of(inventories, has_list) || lists_.HasIntactList(snapshot.list_id)) return true;
-      const std::scoped_lock lock(health_mutex_);
-      return loaded_compaction_ids_.contains(snapshot.list_id);
-    };
-    const auto is_pinned = [&](const LogState& state) {
-      return state.FindPinningBatch(state.FindSnapshotVersion(snapshot.owner, snapshot_id).value())
-          .has_value();
-    };
     if (snapshot.owner != context_.organization || snapshot.list_id == snapshot_id ||
         std::ranges::none_of(inventories, has_first_list) || !workers_.IncludesKnownWorkers(inventories) ||
         IsListComplete([&] { return GetCachedList(snapshot); }, inventories) ||
-        !IsListComplete([&] { return lists_.LoadList(snapshot_id); }, inventories) ||
-        (context_.log.ReadState(is_pinned) && may_be_loaded()))
+        !IsListComplete([&] { return lists_.LoadList(snapshot_id); }, inventories))
       continue;
+    revertible_ids_.insert(snapshot_id);
     try {
-      context_.log.CommitRecord(CompactionRecord{snapshot_id, snapshot_id, /*is_reversal=*/!may_be_loaded()},
+      context_.log.CommitRecord(CompactionRecord{snapshot_id, snapshot_id, /*is_reversal=*/true},
                                 kLogTimeout);
       // A statement that repeats an earlier one has no effect.
       if (std::ranges::count(ListLiveSnapshots(), snapshot.list_id, &LoggedSnapshot::list_id) > 0) continue;
@@ -254,6 +245,23 @@ bool SnapshotReplicas::RevertLostCompactions(const std::vector<LoggedSnapshot>& 
     }
   }
   return has_changed;
+}
+
+// A batch keeps the list with which the services start it. After their restart, its tasks that read another
+// list run again, by LocalSettings::compaction_ids (I11).
+void SnapshotReplicas::RestartBatchesOfRevertedLists(const std::vector<LoggedSnapshot>& snapshots) {
+  for (const LoggedSnapshot& snapshot : snapshots) {
+    const std::string& snapshot_id = snapshot.record->snapshot_id;
+    if (snapshot.owner != context_.organization || snapshot.list_id != snapshot_id) continue;
+    if (const std::scoped_lock lock(health_mutex_); compacted_snapshot_ids_.erase(snapshot_id) == 0) continue;
+    const std::optional<std::string> batch_id = context_.log.ReadState([&](const LogState& state) {
+      return state.FindPinningBatch(state.FindSnapshotVersion(snapshot.owner, snapshot_id).value());
+    });
+    if (!batch_id) continue;
+    spdlog::warn("event=restart_after_reverted_compaction table={} batch={}", snapshot.record->table,
+                 *batch_id);
+    request_restart_();
+  }
 }
 
 bool SnapshotReplicas::IsWorkerRestarting(const std::vector<WorkerInventory>& inventories) {

@@ -32,8 +32,9 @@ using StorageReservation = GarbageCollector::Reservation;
 class SnapshotReplicas {
  public:
   // A segment list is lost once it has been missing for `list_loss_timeout`, in which further workers may
-  // start.
-  SnapshotReplicas(const CoordinatorContext& context, std::chrono::milliseconds list_loss_timeout);
+  // start. `request_restart` restarts the coordinator's services.
+  SnapshotReplicas(const CoordinatorContext& context, std::chrono::milliseconds list_loss_timeout,
+                   std::function<void()> request_restart);
 
   // As of the last RefreshWorkers or repair.
   const StorageWorkers& GetWorkers() const { return workers_; }
@@ -79,12 +80,15 @@ class SnapshotReplicas {
   // from a backup. Returns whether any has changed.
   bool RevertLostCompactions(const std::vector<LoggedSnapshot>& snapshots,
                              const std::vector<WorkerInventory>& inventories);
+  // Restarts the services if an unfinished batch may have started with the list of a reverted compaction.
+  void RestartBatchesOfRevertedLists(const std::vector<LoggedSnapshot>& snapshots);
   bool IsListLost(const std::string& list_id, const std::vector<WorkerInventory>& inventories);
   // Whether a worker with heartbeats has only recently stopped responding, as it does in a restart.
   bool IsWorkerRestarting(const std::vector<WorkerInventory>& inventories);
 
   const CoordinatorContext& context_;
   const std::chrono::milliseconds list_loss_timeout_;
+  const std::function<void()> request_restart_;
   StorageWorkers workers_;
   SegmentLists lists_;
   GarbageCollector collector_;
@@ -94,10 +98,11 @@ class SnapshotReplicas {
   std::map<std::string, Clock::time_point> list_absence_times_;
   std::optional<Clock::time_point> inventory_absence_time_;                 // likewise
   std::map<std::pair<std::string, std::string>, StoredList> cached_lists_;  // by owner and list ID; likewise
+  std::set<std::string> revertible_ids_;  // of snapshots whose reversal waits for the log; likewise
   mutable std::mutex health_mutex_;
   ReplicaHealth health_;
-  std::set<std::string> lost_public_ids_;        // of other organizations' snapshots
-  std::set<std::string> loaded_compaction_ids_;  // that LoadSnapshot has returned
+  std::set<std::string> lost_public_ids_;         // of other organizations' snapshots
+  std::set<std::string> compacted_snapshot_ids_;  // for which LoadSnapshot has returned a compaction's list
 };
 
 }  // namespace tercet

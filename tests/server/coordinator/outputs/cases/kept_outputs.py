@@ -11,7 +11,6 @@ from feedback_support import (
     TOTAL_SQL,
     approve_report,
     check_part,
-    fetch_part,
     load_loans,
     release_feedback,
     start_nodes,
@@ -206,7 +205,9 @@ def case_part_of_departed_owner_after_replacement(federation: Federation) -> Non
     federation.control_nodes("kill", "c")
     wait_for_event(federation, "e/coordinator", "party_replaced")
     check_part(federation, "night", "b")
-    check_success(fetch_part(federation, "night", "d", timeout_seconds=20), "`fetch` at d")
+    check_part(federation, "night")
+    federation.control_nodes("wipe", "d/coordinator")
+    check_part(federation, "night")
 
 
 def list_segment_names(federation: Federation) -> list[str]:

@@ -55,6 +55,16 @@ def case_rerun_after_wider_visibility(federation: Federation) -> None:
     )
 
 
+def case_rerun_after_replaced_files(federation: Federation) -> None:
+    """An accepted query is answered, although files with wider visibility are installed before its rerun."""
+    submit_overflowing_batch(federation)
+    commit_without_recipient(federation)
+    path = federation.state_directory / "federation.toml"
+    path.write_text(path.read_text().replace("[tables.u]", 'visible_to = { id = ["e"] }\n[tables.u]'))
+    federation.control_nodes("restart", *ORGANIZATIONS)
+    check_rows(federation.run_command(*FETCH_ARGUMENTS, organization="e"), [["40001"]])
+
+
 def case_rerun_without_departed_owner(federation: Federation) -> None:
     """A rerun fails, and the new policy runs, if an owner that leaves has stopped after the batch."""
     submit_overflowing_batch(federation)
