@@ -169,17 +169,15 @@ def case_successive_restarts_before_replacement(federation: Federation) -> None:
     federation.load_table("b", "t", "SELECT 7 AS amount")
     federation.approve_query(federation.write_file("sum.sql", SUM_SQL), ["b"])
     wait_for_event(federation, "d/coordinator", "standby_party_ready")
-    log_path = federation.state_directory / "d/coordinator.log"
+
+    def count_reconciliations() -> int:
+        return (federation.state_directory / "d/coordinator.log").read_text().count("replicas_reconciled")
+
+    first_count = count_reconciliations()
     federation.control_nodes("kill", "c")
-    for name in "adb":
-        offset = len(log_path.read_text())
+    for count, name in enumerate("adb"):
         federation.control_nodes("restart", f"{name}/coordinator")
-        has_event = wait_until(
-            lambda offset=offset: re.search(
-                "event=(replicas_reconciled|party_replaced)", log_path.read_text()[offset:]
-            ),
-            60,
-        )
+        has_event = wait_until(lambda count=count: count_reconciliations() > first_count + count, 60)
         check_condition(has_event, f"the reconciliation of {name}", "a timeout")
     check_answer(federation, "sum.sql", "7", 90)
 

@@ -153,7 +153,9 @@ def case_former_standby_does_not_serve_with_witness(federation: Federation) -> N
         pairs.run_batch(federation, "night")
     offset = len(pairs.read_log(federation, passive))
     federation.control_nodes("restart", "b/worker1", passive)
-    has_served = wait_until(lambda: "event=coordinator_active" in pairs.read_log(federation, passive)[offset:], 8)
+    has_served = wait_until(
+        lambda: "event=coordinator_active" in pairs.read_log(federation, passive)[offset:], 8
+    )
     check_condition(not has_served, f"{passive} to wait", "a term")
     federation.control_nodes("restart", active)
     elected, _ = pairs.wait_for_pair(federation)
