@@ -11,7 +11,8 @@ using enum ShareKind;
 class KnownChoiceViewTest : public testing::TestWithParam<int> {
  protected:
   ValueId AddInput(ShareKind kind, std::optional<int> supplier = {}) {
-    return builder_.AddInput(input_count_++, supplier, kind, {2, 8}, 1);
+    // A leaked checksum can equal that of zeros: each row hides its value with a probability of up to 3/4.
+    return builder_.AddInput(input_count_++, supplier, kind, {2, 64}, 1);
   }
   ValueId AddPlanes(ValueId value) { return builder_.AddAddends(value, 8); }
 

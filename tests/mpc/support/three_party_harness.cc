@@ -18,11 +18,12 @@ struct TaskCheckpoint {
 };
 
 // Each test draws the same sequence whenever it runs, so that its outcome is reproducible.
+// --gtest_random_seed selects another sequence.
 void FillSeededBytes(std::span<std::byte> bytes) {
   thread_local const testing::TestInfo* seeded_test = nullptr;
   thread_local std::mt19937_64 random(0);
   const testing::TestInfo* test = testing::UnitTest::GetInstance()->current_test_info();
-  if (std::exchange(seeded_test, test) != test) random.seed(0x5eed);
+  if (std::exchange(seeded_test, test) != test) random.seed(0x5eed + GTEST_FLAG_GET(random_seed));
   std::ranges::generate(bytes, [] { return static_cast<std::byte>(random()); });
 }
 
