@@ -195,18 +195,32 @@ def test_the_minimum_of_a_template_counts_for_each_run(register):
 
 
 def test_a_revocation_stops_later_runs_only(register):
-    # `revoke FILE` fails while the other tests' texts of feedback.sql stay approved.
-    approvals = json.loads(register.tercet.run("approvals", "--as=west", "--format=json").stdout)
-    for approval_id in {approval["id"] for approval in approvals if approval["state"] == "approved"}:
-        register.tercet.run("revoke", f"--id={approval_id}", "--as=west")
+    def list_approved_ids():
+        approvals = json.loads(register.tercet.run("approvals", "--as=west", "--format=json").stdout)
+        return {approval["id"] for approval in approvals if approval["state"] == "approved"}
+
+    previous_ids = list_approved_ids()
+    register.write_report()
+    register.approve_report()
+    other_ids = list_approved_ids()
+    [earlier_id] = other_ids - previous_ids
     register.write_report()
     register.approve_report()
     register.run_report("approved")
-    register.tercet.run("revoke", "feedback.sql", "--as=west")
+    # The command revokes the file's text, and fails because the earlier texts of that name stay approved.
+    output = register.tercet.run("revoke", "feedback.sql", "--as=west", expected_exit_code=1).stdout
+    assert output.startswith("feedback: revoked, but") and earlier_id in output
+    assert list_approved_ids() == other_ids
     assert "not approved by west" in register.run_report("revoked", expected_exit_code=1).stderr
     result = register.tercet.run("fetch", "revoked", "--as=east", expected_exit_code=1)
     assert "not approved by west" in result.stderr
     register.check_part("approved", "east")
+
+    register.approve_report(banks=["west"])
+    for approval_id in other_ids:
+        register.tercet.run("revoke", f"--id={approval_id}", "--as=west")
+    register.tercet.run("revoke", "feedback.sql", "--as=west")
+    assert "not approved by west" in register.run_report("revoked-alone", expected_exit_code=1).stderr
 
 
 def test_an_absent_owner_gets_no_part(register):

@@ -15,6 +15,8 @@ namespace {
 using ::testing::Contains;
 using ::testing::Each;
 using ::testing::Field;
+using ::testing::HasSubstr;
+using ::testing::Optional;
 
 // The total variation distance between the bounds of two counts.
 double MeasureDistance(uint64_t first_count, uint64_t second_count, uint64_t previous_bound, bool has_noise) {
@@ -85,19 +87,43 @@ tables.sales = { owners = ["north", "south", "west"], keys = [["id"]] }
 )"}};
 };
 
-TEST_F(PublishedSizeTest, SelectiveAndFailingFiltersPublishOnlyTheFloor) {
-  AddSales(100);
+std::vector<QueryText> MakeSelectiveAndFailingQueries() {
   std::vector<QueryText> queries;
   for (const char* predicate : {"region = 'EU' AND amount > 1", "id % 100 = 7 AND amount > 5", "amount > 1",
                                 "CASE WHEN amount > 1 THEN CAST(region AS INTEGER) > 0 END"})
     queries.push_back({fmt::format("q{}", queries.size()),
                        fmt::format("SELECT count(DISTINCT id) FROM sales WHERE {}", predicate)});
-  const ApprovalTerms terms{.allows_detail = true};  // the guard cannot judge two of the predicates
+  return queries;
+}
+
+TEST_F(PublishedSizeTest, DefaultTermsPublishTheFloorAndNothingForRefusedQueries) {
+  AddSales(100);
+  const std::vector<QueryText> queries = MakeSelectiveAndFailingQueries();
+  Client& north = deployment_.GetClient("north");
+  north.Approve({.queries = queries, .is_dry_run = true});
+  EXPECT_TRUE(ListBounds().empty());
+  for (const QueryText& query : queries) {
+    const std::multiset<uint64_t> earlier_bounds = ListBounds();
+    const ApprovalReport report = north.Approve({.queries = {query}}).at(0);
+    EXPECT_THAT(report.size_bounds, Each(Field(&SizeBoundInfo::bound, kSizeBoundFloor))) << query.sql;
+    if (!report.refusal) continue;
+    EXPECT_THAT(report.refusal, Optional(HasSubstr("--allow-detail"))) << query.sql;
+    EXPECT_EQ(ListBounds(), earlier_bounds) << query.sql;
+  }
+  EXPECT_GE(ListBounds().size(), 2U);
+  EXPECT_THAT(ListBounds(), Each(kSizeBoundFloor));
+}
+
+TEST_F(PublishedSizeTest, SelectiveAndFailingFiltersPublishOnlyTheFloor) {
+  AddSales(100);
+  const std::vector<QueryText> queries = MakeSelectiveAndFailingQueries();
+  const ApprovalTerms terms{.allows_detail = true};
   deployment_.GetClient("north").Approve({.queries = queries, .is_dry_run = true, .terms = terms});
   EXPECT_TRUE(ListBounds().empty());
   const std::vector<ApprovalReport> reports =
       deployment_.GetClient("north").Approve({.queries = queries, .terms = terms});
   EXPECT_THAT(reports, Each(Field(&ApprovalReport::is_approved, true)));
+  EXPECT_THAT(reports, Each(Field(&ApprovalReport::refusal, std::nullopt)));
   EXPECT_THAT(reports.back().size_bounds, Contains(Field(&SizeBoundInfo::bound, kSizeBoundFloor)));
   EXPECT_GE(ListBounds().size(), 3U);
   EXPECT_THAT(ListBounds(), Each(kSizeBoundFloor));
@@ -106,8 +132,10 @@ TEST_F(PublishedSizeTest, SelectiveAndFailingFiltersPublishOnlyTheFloor) {
 TEST_F(PublishedSizeTest, FilterOnAKeyPublishesNoBound) {
   AddSales(100);
   const std::vector<ApprovalReport> reports = deployment_.GetClient("north").Approve(
-      {.queries = {{"chosen", "SELECT median(amount) FROM sales WHERE id BETWEEN 100 AND 80000"}}});
+      {.queries = {{"chosen", "SELECT median(amount) FROM sales WHERE id BETWEEN 100 AND 80000"}},
+       .terms = {.allows_detail = true}});
   EXPECT_TRUE(reports.at(0).is_approved);
+  EXPECT_EQ(reports.at(0).refusal, std::nullopt);
   EXPECT_TRUE(ListBounds().empty());
 }
 

@@ -114,12 +114,19 @@ TEST_F(DepositsTest, HoldsBackBatchesWhileTheSequencerLacksItsCa) {
   reading_batch.versions["loans"]["bank1"] = 1;
   reading_batch.queries.emplace_back().tables = {"loans"};
   batch.absent_owners = {"bank1"};
+  const auto is_held_back =
+      ThrowsMessage<EnvironmentError>(HasSubstr("a deposited revocation of bank1 must commit first"));
   for (const BatchRecord& record : {batch, reading_batch}) {
     const LogMessage proposal{0, 0, kProposeStatement, cluster_.SignRecord(0, record)};
-    EXPECT_THAT(
-        [&] { cluster_.DeliverMessage(proposal); },
-        ThrowsMessage<EnvironmentError>(HasSubstr("a deposited revocation of bank1 must commit first")));
+    EXPECT_THAT([&] { cluster_.DeliverMessage(proposal); }, is_held_back);
   }
+  const ApprovalRecord approval{.policy_hash = "policy",
+                                .recipient = "office",
+                                .queries = {{.name = "third", .sql_hash = "third"}},
+                                .start_nanoseconds = 3};
+  const LogMessage approval_proposal{kOwner, 0, kProposeStatement, cluster_.SignRecord(kOwner, approval)};
+  EXPECT_THAT([&] { cluster_.DeliverMessage(approval_proposal); }, is_held_back);
+  EXPECT_FALSE(IsApproved(0, "third"));
   cluster_.UseLog(0, [&](QueryLog& log) { log.CommitRecord(unrelated_batch, kLogTestTimeout); });
   ApproveQuery("other", 1, /*node=*/1);
 
@@ -128,6 +135,8 @@ TEST_F(DepositsTest, HoldsBackBatchesWhileTheSequencerLacksItsCa) {
   cluster_.StartNode(0);
   cluster_.UseLog(0, [&](QueryLog& log) { log.CommitRecord(batch, kLogTestTimeout); });
   EXPECT_FALSE(IsApproved(0, "first"));
+  cluster_.DeliverMessage(approval_proposal);
+  EXPECT_TRUE(WaitUntil([&] { return IsApproved(0, "third"); }));
 }
 
 TEST_F(DepositsTest, LaterApprovalOfOneQueryLeavesTheOtherRevoked) {

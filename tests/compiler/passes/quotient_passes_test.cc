@@ -135,19 +135,35 @@ TEST(QuotientPassesTest, OwnersShareOneRowPerKey) {
   }
 }
 
-TEST(QuotientPassesTest, RoundsQuotientsBelowWindowsAndUnions) {
-  const std::string join = " FROM visits JOIN patients USING (patient_id)";
-  const std::vector<std::string> sources = {
-      "SELECT cost / sum(cost) OVER (PARTITION BY patient_id) AS term FROM visits",
-
-      "SELECT cost / birth_year AS term" + join +
-          " UNION ALL SELECT dose / 3 FROM prescriptions UNION ALL SELECT cost * birth_year / 7" + join};
-  for (const std::string& source : sources) {
-    EXPECT_THAT(
-        FindSecretCalls("SELECT avg(term) FROM (" + source + ")", Function::kDivide, {}, GetLargeChecker()),
-        testing::Not(IsEmpty()))
-        << source;
+// The numbers of groups of the owners' partial aggregates, without their NULL tests.
+std::vector<int64_t> ListPartialGroupCounts(const std::string& sql) {
+  std::vector<int64_t> group_counts;
+  for (const PlanPtr& node : ListNodes(GetLargeChecker().Optimize(sql).root)) {
+    const auto* aggregate = node->GetIf<Aggregate>();
+    if (aggregate != nullptr &&
+        GetLargeChecker().GetAnalyzer().GetPlacement(node).placement == Placement::kLocal)
+      group_counts.push_back(std::ssize(aggregate->groups) -
+                             std::ranges::count(aggregate->groups, kBooleanType, &Expression::type));
   }
+  return group_counts;
+}
+
+// A rounded quotient needs its dividend, so owners group by the owner column, the key and the dividend.
+TEST(QuotientPassesTest, RoundsQuotientsBelowWindowsAndUnions) {
+  const std::string window_sql =
+      "SELECT avg(term) FROM (SELECT cost / sum(cost) OVER (PARTITION BY patient_id) AS term FROM visits)";
+  EXPECT_THAT(FindSecretCalls(window_sql, Function::kDivide, {}, GetLargeChecker()),
+              ElementsAre("Aggregate"));
+  EXPECT_THAT(ListPartialGroupCounts(window_sql), ElementsAre(3, 2));
+
+  // Each branch with a join divides once. The owners divide and sum the other one in cleartext.
+  const std::string join = " FROM visits JOIN patients USING (patient_id)";
+  const std::string union_sql =
+      "SELECT avg(term) FROM (SELECT cost / birth_year AS term" + join +
+      " UNION ALL SELECT dose / 3 FROM prescriptions UNION ALL SELECT cost * birth_year / 7" + join + ")";
+  EXPECT_THAT(FindSecretCalls(union_sql, Function::kDivide, {}, GetLargeChecker()),
+              ElementsAre("Aggregate", "Aggregate"));
+  EXPECT_THAT(ListPartialGroupCounts(union_sql), ElementsAre(3, 0, 3));
 }
 
 }  // namespace

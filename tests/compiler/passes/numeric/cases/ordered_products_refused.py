@@ -6,6 +6,7 @@ import support
 from support import Federation, check_condition, check_rows, check_success, is_refusal
 
 EXAMPLE_DIRECTORY = Path(support.__file__).resolve().parents[3] / "examples/nightly"
+HYBRID_POLICY_PATH = EXAMPLE_DIRECTORY / "hybrid.toml"
 STRESS_SQL = (
     "SELECT scenario, c.sector, {} FROM loans JOIN counterparties c USING (counterparty_id) "
     "JOIN stress_scenarios s ON s.sector = c.sector AND s.supervisory_rating = c.supervisory_rating "
@@ -14,9 +15,11 @@ STRESS_SQL = (
 LOSS = "sum(outstanding_amount / 1e6 * default_probability * loss_given_default)"
 
 
-def explain_query(federation: Federation, sql: str) -> support.CommandResult:
+def explain_query(
+    federation: Federation, sql: str, policy_path: Path = HYBRID_POLICY_PATH
+) -> support.CommandResult:
     """Runs `explain` on the manifests of the nightly example."""
-    options = ["--no-advice", "--federation", EXAMPLE_DIRECTORY / "hybrid.toml"]
+    options = ["--no-advice", "--federation", policy_path]
     options += ["--manifests", EXAMPLE_DIRECTORY / "manifests.json"]
     return federation.run_command("explain", federation.write_query(sql), *options)
 

@@ -38,3 +38,48 @@ def case_costlier_plan_keeps_its_answer(federation: Federation) -> None:
     check_rows(result, [["0", "20"], ["1", "20"]])
     result = federation.run_command("submit", "--batch-id=later", large)
     check_condition(is_refusal(result, "max_bytes"), "the refusal of a new query", result)
+
+
+def replace_party_under_matrix_product(federation: Federation) -> None:
+    """The batch `night` has a matrix product, which needs a party that sees the key, and a small query."""
+    schema = "CREATE TABLE t (bank INTEGER NOT NULL, k INTEGER NOT NULL, sector INTEGER NOT NULL);"
+    tables = (
+        '[tables.t]\nowners = ["a", "b"]\nkeys = [["k"]]\nvisible_to.k = ["c"]\n'
+        'owner_column = { name = "bank", values = { a = 1, b = 2 } }\n'
+        f"domains.sector = {list(range(128))}\n"
+    )
+    path = federation.directory / federation.write_policy(schema, tables, "abcd")
+    path.write_text(STANDBY_KEYS + path.read_text())
+    options = f"--federation {path.name} --workers 1 --threads 2 --memory-mib 1024".split()
+    check_success(federation.run_command("dev", "up", *options), "`dev up`")
+    for bank, owner in enumerate("ab", 1):
+        select = f"SELECT {bank} AS bank, range % 50 AS k, range % 100 AS sector FROM range(300)"
+        federation.load_table(owner, "t", select, "--min-row-bound", 200_000)
+    matrix = federation.write_file(
+        "matrix.sql",
+        "SELECT x.bank, y.bank, x.sector, y.sector, count(*) "
+        "FROM t x JOIN t y USING (k) GROUP BY ALL ORDER BY ALL LIMIT 1",
+    )
+    small = federation.write_file("small.sql", "SELECT sum(sector) FROM t")
+    for query_file in (matrix, small):
+        federation.approve_query(query_file, "ab")
+    federation.control_nodes("pause", "c/worker1")
+    check_success(federation.run_command("submit", "--batch-id=night", matrix, small), "`submit`")
+    federation.control_nodes("kill", "c")
+    result = federation.run_command("fetch", "night", "small", "--wait", "--format=csv", "--timeout=100")
+    check_rows(result, [["29700"]])
+
+
+def case_refused_query_fails_alone(federation: Federation) -> None:
+    """A query that has no plan for the new parties fails, and the other query has its answer."""
+    replace_party_under_matrix_product(federation)
+    result = federation.run_command("fetch", "night", "matrix", "--wait", "--format=csv")
+    check_condition(is_refusal(result, "8192 blocks") and not result.stdout, "the new plan's refusal", result)
+
+
+def case_matrix_product_keeps_its_answer(federation: Federation) -> None:
+    """An outage fails no accepted query."""
+    replace_party_under_matrix_product(federation)
+    federation.control_nodes("restart", "c")
+    result = federation.run_command("fetch", "night", "matrix", "--wait", "--format=csv")
+    check_rows(result, [["1", "1", "0", "0", "9"]])
