@@ -11,7 +11,7 @@ import itertools
 import re
 import sys
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from datetime import date
 from functools import cache
@@ -29,6 +29,9 @@ QueryKey = tuple[str, str]  # the batch's ID and the query's name
 class Violation:
     kind: str
     detail: str
+
+
+Check = Callable[[], Iterator[Violation]]
 
 
 def get_query_key(event: Event) -> QueryKey:
@@ -85,7 +88,10 @@ class Checker:
     def find_violations(self) -> list[Violation]:
         if not self.select_events("end"):
             return [Violation("incomplete_history", "the schedule did not reach its end")]
-        checks = [
+        return sorted({violation for check in self.list_checks() for violation in check()})
+
+    def list_checks(self) -> list[Check]:
+        return [
             self.check_answers,
             self.check_egress,
             self.check_markers,
@@ -101,7 +107,6 @@ class Checker:
             self.check_completion,
             self.check_processes,
         ]
-        return sorted({violation for check in checks for violation in check()})
 
     def list_possible_generations(self, owner: str, version: int) -> list[int]:
         """A version that no client saw confirmed belongs to a request whose response was lost.
