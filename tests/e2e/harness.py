@@ -14,6 +14,7 @@ from typing import Any
 import duckdb
 
 TIMEOUT_SECONDS = 900
+OUTAGE_ERROR_TIMEOUT_SECONDS = 120
 SANITIZER_REPORT = re.compile(r"ERROR: \w+Sanitizer|:\d+: runtime error: ")
 OWNERS = ["north", "south"]
 SCHEMA = (
@@ -75,6 +76,16 @@ class Tercet:
                 process.kill()
         assert expected_exit_code in (None, process.returncode), stderr
         return subprocess.CompletedProcess(process.args, process.returncode, stdout, stderr)
+
+    def wait_for_outage_error(self, text: str, *arguments: object) -> str:
+        """Repeats a command with a short --timeout until its error contains `text`, and returns that error.
+
+        Each attempt must exit with 3. On a slow machine, one can time out before it learns the cause.
+        """
+        deadline = time.monotonic() + OUTAGE_ERROR_TIMEOUT_SECONDS
+        while text not in (error := self.run(*arguments, expected_exit_code=3).stderr):
+            assert time.monotonic() < deadline, f"expected {text!r}, got {error!r}"
+        return error
 
     def get_nodes(self) -> dict[str, dict[str, Any]]:
         status = json.loads(self.run("dev", "status", "--format=json").stdout)

@@ -66,9 +66,8 @@ def test_three_replicas_survive_the_loss_of_two_machines_twice(tercet, banks):
     check_answer(banks)
     wait_until(lambda: run_doctor(banks).stdout.count("no heartbeats") == 4)
     assert "a segment with 1 of 3 replicas" in run_doctor(banks).stdout
-    # Each attempt must fail. On a loaded machine, its timeout can expire before the coordinator responds.
     delivery = ["snapshot", "add", "loans", "west.csv", "--as=west", "--timeout=3"]
-    wait_until(lambda: "waiting for 3 running workers" in tercet.run(*delivery, expected_exit_code=3).stderr)
+    tercet.wait_for_outage_error("waiting for 3 running workers", *delivery)
 
 
 def test_repair_spreads_existing_replicas_so_that_they_survive_a_domain(banks):

@@ -1,7 +1,6 @@
 """Changes of the policy: votes, running batches, and what stays valid. month.py has the routine ones."""
 
 import json
-from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -35,7 +34,7 @@ def test_a_change_needs_every_vote_and_waits_for_running_batches(
     tercet.run("dev", "kill", "south/worker1", "south/worker2")
     tercet.run("submit", query, "--batch-id=before")
     assert "adopted" in tercet.run(*accept, "--as=north").stdout
-    assert "batch before" in tercet.run("run", query, "--timeout=1", expected_exit_code=3).stderr
+    tercet.wait_for_outage_error("batch before", "run", query, "--timeout=1")
     tercet.run("dev", "restart", "south/worker1", "south/worker2")
     expected_csv = running_federation.compute_expected_csv(query)
     assert tercet.run("run", query, "--format=csv", "--timeout=600").stdout == expected_csv
@@ -113,12 +112,10 @@ def test_commands_wait_for_an_owner_that_has_not_adopted_the_policy(
             )
         )
 
-        def is_waiting_for_west(command: list[object]) -> bool:
-            error = tercet.run(*command, "--as=south", "--timeout=1", expected_exit_code=3).stderr
-            return "waiting for the coordinator of west" in error
-
         for command in commands:
-            wait_until(partial(is_waiting_for_west, command))
+            tercet.wait_for_outage_error(
+                "waiting for the coordinator of west", *command, "--as=south", "--timeout=1"
+            )
         tercet.run("dev", "restart", "west/coordinator")
         for command in commands:
             tercet.run(*command, "--as=south", "--timeout=600")

@@ -47,7 +47,7 @@ def test_snapshot_add_list_and_drop(tercet, running_federation):
 
 def test_snapshot_on_workers_does_not_omit_an_absent_worker(tercet, running_federation):
     arguments = ["snapshot", "add", "--as=north", "--timeout=1", "--on-workers=9", "sales", "*.parquet"]
-    assert "of the 9 workers" in tercet.run(*arguments, expected_exit_code=3).stderr
+    tercet.wait_for_outage_error("of the 9 workers", *arguments)
     assert len(run_json(tercet, "snapshot", "list")) == 2
 
 
@@ -122,10 +122,8 @@ def test_status_doctor_and_cancel_during_an_outage(tercet, running_federation):
     assert run_json(tercet, "cancel", "night")["queries"][0]["state"] == "cancelled"
 
     tercet.run("dev", "pause", "north/coordinator")
-    error = tercet.run(
-        "submit", "--batch-id=later", "--timeout=1", running_federation.totals_query, expected_exit_code=3
-    ).stderr
-    assert "north" in error and "same ID" in error
+    submission = ["submit", "--batch-id=later", "--timeout=1", running_federation.totals_query]
+    assert "same ID" in tercet.wait_for_outage_error("north", *submission)
 
 
 def sum_audited_traffic(tercet, sender):

@@ -1,6 +1,7 @@
 """What `fetch` and `snapshot add` do while a computing party is down."""
 
 from operations import SCHEMA, format_owners
+from outage_errors import wait_for_outage_error
 from support import Federation, check_condition, check_rows, check_success
 
 
@@ -41,6 +42,5 @@ def case_failed_delivery_states_its_effect(federation: Federation) -> None:
         ("b/coordinator", "no snapshot was logged"),
     ]:
         federation.control_nodes("kill", node)
-        result = federation.add_snapshot("b", *arguments)
-        expected = f"{effect}, and repeating the command is safe"
-        check_condition(result.exit_code == 3 and expected in result.output, expected, result)
+        pattern = f"{effect}, and repeating the command is safe"
+        wait_for_outage_error(federation, pattern, "snapshot", "add", *arguments, organization="b")

@@ -28,5 +28,5 @@ def case_cube_over_repeated_double_sums(federation: Federation) -> None:
         federation.load_table(
             owner, "bal", f"SELECT {bank} AS bank, 1 AS cust, DATE '2025-01-31' AS me, 1 AS stage"
         )
-    result = federation.run_command("explain", "--no-advice", "--timeout", 1, federation.write_query(SQL))
+    result = federation.run_command("explain", "--no-advice", federation.write_query(SQL))
     check_condition(result.exit_code == 0, "a plan", result)

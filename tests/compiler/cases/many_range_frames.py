@@ -1,10 +1,11 @@
 """The time of a query must not grow exponentially with the number of its RANGE frames."""
 
+from cpu_budget import run_within_budget
 from support import ALLOW_ROWS, Federation, check_rows
 
 
 def case_rolling_totals_over_six_horizons(federation: Federation) -> None:
-    """Rolling sums and maxima per owner over six horizons finish within 30 s on 100 rows."""
+    """Rolling sums and maxima per owner over six horizons finish in 30 s of CPU time on 100 rows."""
     federation.start_nodes(
         "CREATE TABLE t (o INTEGER NOT NULL, day DATE NOT NULL, amount INTEGER);",
         '[tables.t]\nowners = ["b", "c"]\nowner_column = { name = "o", values = { b = 1, c = 2 } }\n'
@@ -21,14 +22,14 @@ def case_rolling_totals_over_six_horizons(federation: Federation) -> None:
         ]
         query_file = federation.write_query(f"SELECT max(COLUMNS(*)) FROM (SELECT {', '.join(calls)} FROM t)")
         federation.approve_query(query_file, ["b", "c"])
-        result = federation.run_command("run", query_file, "--format", "csv", timeout_seconds=30)
+        result = run_within_budget(federation, 30, "run", query_file, "--format=csv")
         check_rows(
             result, [[str(value) for day_count in day_counts for value in (min(day_count + 1, 100), 1)]]
         )
 
 
 def check_row_count_in_time(federation: Federation, sql: str) -> None:
-    """`sql` must give 200, the row count of t, within 30 s."""
+    """`sql` must give 200, the row count of t, in 30 s of CPU time."""
     federation.start_nodes(
         "CREATE TABLE t (o INTEGER NOT NULL, k INTEGER NOT NULL, x DOUBLE);",
         '[tables.t]\nowners = ["b", "c"]\nowner_column = { name = "o", values = { b = 1, c = 2 } }\n'
@@ -40,17 +41,17 @@ def check_row_count_in_time(federation: Federation, sql: str) -> None:
         )
     query_file = federation.write_query(sql)
     federation.approve_query(query_file, ["b", "c"])
-    check_rows(federation.run_command("run", query_file, "--format", "csv", timeout_seconds=30), [["200"]])
+    check_rows(run_within_budget(federation, 30, "run", query_file, "--format=csv"), [["200"]])
 
 
 def case_thirty_different_windows_at_owners(federation: Federation) -> None:
-    """30 window calls with different partitions, of the 200 permitted, finish within 30 s."""
+    """30 window calls with different partitions, of the 200 permitted, finish in 30 s of CPU time."""
     calls = " + ".join(f"rank() OVER (PARTITION BY o, k % {modulus} ORDER BY k)" for modulus in range(2, 32))
     check_row_count_in_time(federation, f"SELECT count(*) FROM (FROM t QUALIFY {calls} > x)")
 
 
 def case_chained_moving_averages_at_owners(federation: Federation) -> None:
-    """15 chained moving averages of a DOUBLE finish within 30 s, as they did at c6e175e."""
+    """15 chained moving averages of a DOUBLE finish in 30 s of CPU time, as they did at c6e175e."""
     rows = "t"
     for _ in range(15):
         rows = f"(SELECT o, k, avg(x) OVER (PARTITION BY o ORDER BY k ROWS 2 PRECEDING) AS x FROM {rows})"

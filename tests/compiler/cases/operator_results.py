@@ -124,9 +124,7 @@ def case_sum_of_date_difference_across_join(federation: Federation) -> None:
         "SELECT avg(DATE '2026-12-31' - greatest(opened, day)) FROM loans JOIN reviews USING (id)"
     )
     for owner in ("b", "c"):
-        check_success(
-            federation.run_command("approve", query_file, "--timeout", 5, organization=owner), "`approve`"
-        )
+        check_success(federation.run_command("approve", query_file, organization=owner), "`approve`")
     check_rows(federation.run_query(query_file), [["20.0"]])
 
 

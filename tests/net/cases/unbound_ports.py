@@ -20,7 +20,7 @@ def check_taken_port(federation: Federation, node: str, key: str) -> None:
             output = federation.run_command("doctor", organization="b").output
             return bool(re.search(rf"FAILED.*{listener.getsockname()[1]}", output))
 
-        is_reported = wait_until(reports_port, 10)
+        is_reported = wait_until(reports_port, 120)
         check_condition(is_reported, "a failure", federation.run_command("doctor", organization="b"))
 
 

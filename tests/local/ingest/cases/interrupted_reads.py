@@ -1,21 +1,18 @@
 """A delivery ends after its timeout while each read of some file fails with EINTR."""
 
-import re
 from pathlib import Path
 
 from disk_faults import ONE_OWNER, SCHEMA, select_amounts
 from hung_disks import inject_fault
-from support import EXIT_UNAVAILABLE, Federation, check_condition, check_success
+from outage_errors import wait_for_outage_error
+from support import Federation, check_success
 
 
 def check_timeout(federation: Federation, call: str, path: Path, *options: str) -> None:
     arguments = ["snapshot", "add", "t", *options]
     with inject_fault(federation, "b/worker1", call, "error=EINTR", "-P", path, "--successful-only"):
-        result = federation.run_command(*arguments, "--timeout", 5, organization="b", timeout_seconds=90)
-    is_reported = result.exit_code == EXIT_UNAVAILABLE and re.search(
-        "cannot read|lost a connection or a file", result.output
-    )
-    check_condition(is_reported, "exit code 3 with the failed read", result)
+        pattern = "cannot read|lost a connection or a file"
+        wait_for_outage_error(federation, pattern, *arguments, "--timeout=5", organization="b")
     check_success(federation.run_command(*arguments, organization="b"), "`snapshot add` after the fault")
 
 

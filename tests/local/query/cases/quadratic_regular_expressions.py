@@ -1,6 +1,7 @@
 """A regular expression that finds all matches in a long text takes linear time (rest of bug 190)."""
 
-from support import Federation, check_condition, check_rows, check_success
+from cpu_budget import run_within_budget
+from support import Federation, check_condition, check_rows
 
 
 def case_global_replacement_in_long_text(federation: Federation) -> None:
@@ -11,7 +12,6 @@ def case_global_replacement_in_long_text(federation: Federation) -> None:
     check_rows(federation.run_approved_sql(sql.format("ab|a"), ["b"]), [["1"]])
     query_file = federation.write_query(sql.format("a*b|a"))
     federation.approve_query(query_file, ["b"])
-    check_success(federation.run_command("submit", query_file, "--batch-id", "pattern"), "`submit`")
-    has_ended = federation.wait_for_batch("pattern", 20)
-    federation.control_nodes("kill", "b/worker1")
-    check_condition(has_ended, "an outcome within 20 s", "a timeout")
+    result = run_within_budget(federation, 20, "run", query_file, "--batch-id=pattern")
+    state = federation.get_status("pattern")["queries"][0]["state"]
+    check_condition(state in ("released", "failed"), "an outcome of the accepted query", result)

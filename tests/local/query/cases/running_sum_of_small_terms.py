@@ -1,5 +1,6 @@
 """An owner's running DOUBLE aggregate takes linear time and memory, whatever the size of its terms."""
 
+from cpu_budget import run_within_budget
 from support import Federation, check_rows
 
 ROW_COUNT = 100000
@@ -20,7 +21,7 @@ def check_running_call(
             "WHERE coalesce(s, 0) > -1000"
         )
         federation.approve_query(query_file, ["b"])
-        result = federation.run_command("run", query_file, "--format", "csv", timeout_seconds=60)
+        result = run_within_budget(federation, 60, "run", query_file, "--format=csv")
         check_rows(result, [[str(ROW_COUNT)]])
 
 

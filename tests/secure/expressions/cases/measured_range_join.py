@@ -1,5 +1,6 @@
 """The measurement of an edit distance must cover only the pairs that a range join evaluates."""
 
+from cpu_budget import run_within_budget
 from support import ALLOW_ROWS, Federation, check_rows
 
 
@@ -14,7 +15,7 @@ def check_neighbours(federation: Federation, row_count: int, condition: str) -> 
         federation.load_table("b", "t", f"SELECT i::INTEGER AS k, {text} AS s FROM range({row_count}) r(i)")
         query_file = federation.write_query(sql)
         federation.approve_query(query_file, ["b"])
-        result = federation.run_command("run", query_file, "--format", "csv", timeout_seconds=45)
+        result = run_within_budget(federation, 45, "run", query_file, "--format=csv")
         check_rows(result, [[str(row_count - 1)]])
 
 

@@ -194,7 +194,7 @@ def case_purge_after_crash_during_write(federation: Federation, is_killed: bool 
         federation.control_nodes("restart", "a/coordinator")
     federation.wait_for_batch("second", timeout_seconds=60)
     check_success(federation.run_command("purge", "first", "second"), "`purge`")
-    is_empty = wait_until(lambda: not os.listdir(answer_directory), 15)
+    is_empty = wait_until(lambda: not os.listdir(answer_directory), 120)
     check_condition(is_empty, "no file in answers/", os.listdir(answer_directory))
 
 

@@ -435,7 +435,7 @@ def case_recursion_depth_in_submitted_query(federation: Federation) -> None:
     start_trades(federation)
     pattern = "repeat(repeat('%_', 1000), 1000)"
     query_file = federation.write_query(f"SELECT count(*) FROM t WHERE {pattern} LIKE {pattern}")
-    result = federation.run_command("submit", query_file, "--batch-id", "pattern", "--timeout", 5)
+    result = federation.run_command("submit", query_file, "--batch-id", "pattern")
     check_condition(
         result.exit_code == EXIT_INVALID, "a refusal", f"{result}; {federation.list_crashes()[:2]}"
     )

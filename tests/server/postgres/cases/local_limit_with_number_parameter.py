@@ -17,8 +17,11 @@ def case_number_parameter(federation: Federation) -> None:
     """DuckDB evaluates a LIMIT in each binding, also in those that search for widening casts."""
     start_trades(federation)
     limit = SLOW_LOCAL_SQL.removeprefix("SELECT ").replace("%", "%%")
+    process_id = get_process_id(federation, "a/coordinator")
     with open_connection(federation) as connection:
+        start_seconds = read_child_cpu_seconds(process_id)
         result = execute_sql(connection, f"SELECT %s LIMIT ({limit})::INTEGER", [1])
     check_condition("57014" in result, "a timeout", result)
-    seconds = read_child_cpu_seconds(get_process_id(federation, "a/coordinator"))
-    check_condition(seconds < 3 * LOCAL_TIMEOUT_SECONDS, "less than 15 s of CPU time", seconds)
+    # The statement never ends by itself, so this is the sum of its children's CPU limits on any machine.
+    seconds = read_child_cpu_seconds(process_id) - start_seconds
+    check_condition(seconds < 2 * LOCAL_TIMEOUT_SECONDS, "less than 10 s of CPU time", seconds)

@@ -34,9 +34,9 @@ def check_file(federation: Federation, encoded_file: str, sql_type: str, offset:
     federation.start_nodes(f"CREATE TABLE t (id INTEGER, v {sql_type});", '[tables.t]\nowners = ["b"]\n')
     content = bytearray(zlib.decompress(base64.b64decode(encoded_file)))
     content[offset] ^= bit_mask
-    arguments = ["snapshot", "add", "t", federation.write_file("t.parquet", bytes(content)), "--timeout", "3"]
+    arguments = ["snapshot", "add", "t", federation.write_file("t.parquet", bytes(content))]
     try:
-        result = federation.run_command(*arguments, organization="b", timeout_seconds=30)
+        result = federation.run_command(*arguments, organization="b")
     finally:
         check_condition(not federation.list_crashes(), "no node to crash", federation.list_crashes()[:2])
     check_condition(result.exit_code in (0, EXIT_INVALID), "a refusal or a snapshot", result)

@@ -1,5 +1,6 @@
 """`snapshot add` must not take time exponential in the depth of a STRUCT."""
 
+from cpu_budget import run_within_budget
 from support import Federation, check_success
 
 
@@ -12,7 +13,5 @@ def case_deep_struct(federation: Federation) -> None:
     )
     for depth in depths:
         path = federation.write_parquet("t.parquet", "SELECT " + "{a: " * depth + "1" + "}" * depth + " AS v")
-        result = federation.run_command(
-            "snapshot", "add", f"t{depth}", path, organization="b", timeout_seconds=20
-        )
+        result = run_within_budget(federation, 20, "snapshot", "add", f"t{depth}", path, organization="b")
         check_success(result, f"depth {depth}")

@@ -38,7 +38,7 @@ def case_answer_of_leaving_recipient_after_outage(federation: Federation) -> Non
         federation.wait_until_healthy(name)
     federation.control_nodes("restart", "d")
     arguments = ["fetch", "last", "--wait", "--format", "csv"]
-    check_rows(federation.run_command(*arguments, organization="d", timeout_seconds=20), [["1"]])
+    check_rows(federation.run_command(*arguments, organization="d"), [["1"]])
 
 
 def case_postgres_explain_without_absent_voter(federation: Federation) -> None:

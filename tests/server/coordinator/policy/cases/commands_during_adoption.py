@@ -4,7 +4,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import recovery
 from operations import PARTIES, SCHEMA, SUM_SQL, format_owners
-from support import EXIT_UNAVAILABLE, Federation, check_condition, check_success
+from outage_errors import wait_for_outage_error
+from support import Federation, check_success
 
 
 def case_new_column_behind_running_batch(federation: Federation) -> None:
@@ -26,10 +27,7 @@ def case_new_column_behind_running_batch(federation: Federation) -> None:
         ]
         for command in commands:
             check_success(federation.run_command(command, old_file, organization="c"), command)
-            result = federation.run_command(command, new_file, "--timeout", 1, organization="c")
-            check_condition(
-                result.exit_code == EXIT_UNAVAILABLE and "night" in result.output, "a wait", result
-            )
+            wait_for_outage_error(federation, "night", command, new_file, "--timeout=1", organization="c")
         check_success(federation.run_command("cancel", "night"), "`cancel`")
         for future in futures:
             check_success(future.result(), "the waiting command")
