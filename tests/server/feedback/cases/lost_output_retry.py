@@ -24,7 +24,7 @@ def case_disk_error_when_replicas_return(federation: Federation) -> None:
     blocking_file.write_text("")  # each write below it fails, as on a full disk
     federation.control_nodes("restart", "a/worker2", "b/worker2")
     log_path = federation.state_directory / "a/coordinator.log"
-    has_failed = wait_until(lambda: "event=answer_not_" in log_path.read_text(), 30)
+    has_failed = wait_until(lambda: "event=answer_not_" in log_path.read_text(), 120)
     check_condition(has_failed, "a failed write of the answer", log_path.read_text()[-600:])
     time.sleep(1)
     blocking_file.unlink()

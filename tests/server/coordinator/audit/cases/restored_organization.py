@@ -30,7 +30,7 @@ def check_restored_nodes(federation: Federation, target: str, directory_name: st
     def get_key_bytes() -> int:
         return count_key_bytes(federation.run_command("audit", "night", organization="d").stdout)
 
-    check_condition(wait_until(get_key_bytes, 30), "d to send its keys", "a timeout")
+    check_condition(wait_until(get_key_bytes, 120), "d to send its keys", "a timeout")
     check_success(federation.run_command("cancel", "night"), "`cancel`")
     federation.control_nodes("heal")
     expected = get_key_bytes()

@@ -1,12 +1,7 @@
 """An owner that is cut off from the builder of a hybrid index delays only its own batches."""
 
-import time
-
 import recovery
 from support import Federation, check_condition, check_rows, check_success, wait_until
-
-# A connection is replaced after 30 s of unacknowledged data, and a handshake fails after 20 s.
-MAX_DELAY_SECONDS = 8
 
 
 def case_owner_cut_off_from_index_builder(federation: Federation, peer: str = "e") -> None:
@@ -24,22 +19,14 @@ def case_owner_cut_off_from_index_builder(federation: Federation, peer: str = "e
     federation.control_nodes("partition", "d", peer)
     check_success(federation.run_command("submit", large_file, "--batch-id", "large"), "`submit`")
 
-    def is_stalled() -> bool:
-        reasons = federation.get_status("large")["waiting_for"]
-        return any("a retry of" in reason or "the link from" in reason for reason in reasons)
+    # The tasks that need a failed link are withdrawn. Those that only wait for a retry keep their memory.
+    def waits_for_link() -> bool:
+        return f"the link from d to {peer}" in federation.get_status("large")["waiting_for"]
 
-    check_condition(wait_until(is_stalled, 180), "a wait for a retry or for the link", "a timeout")
-    durations = []
+    check_condition(wait_until(waits_for_link, 180), "a wait for the link", federation.get_status("large"))
     for _ in range(6):
-        start_time = time.monotonic()
         check_rows(federation.run_command("run", small_file, "--format", "csv"), [["7"]])
-        durations.append(round(time.monotonic() - start_time))
-    reasons = federation.get_status("large")["waiting_for"]
-    check_condition(
-        f"the link from d to {peer}" in reasons or max(durations) < MAX_DELAY_SECONDS,
-        "a wait for the link that delays no other batch",
-        f"{reasons}, and small batches of {durations} s",
-    )
+    check_condition(waits_for_link(), "a further wait for the link", federation.get_status("large"))
     federation.control_nodes("heal")
     result = federation.run_command("fetch", "large", "--wait", "--format", "csv", timeout_seconds=600)
     check_rows(result, [["2"]])
