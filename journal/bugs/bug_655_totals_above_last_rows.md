@@ -10,7 +10,7 @@
 - **Failed attempts.** An independent test of the first fix, by a model, found three, and a test of the planner a fourth.
   1. `GROUP Total` counted only beside an empty field or below a row of its group, so files that 0.3.0 refused were stored. It counts in every column of the table again. `RefusesAGroupTotalLabelInAStoredColumnWhateverItsNumber`.
   2. Only the first subtotal was tried, so a first group of one or two rows hid all others. Any exact match now starts a group, and `Sub Total North` is a label. `RefusesSubtotalsAfterSmallGroups`.
-  3. The odds used the common divisor of the whole column, so 9.99, 9.99, 9.99, 29.97 was refused. They now use that of the summands, and the frequency of the number among the first 512. `StoresRowsThatOnlyResembleATotal`, `StoresRepeatedPricesAndLargeIntegers`. Of 100 generated lists of six prices times a quantity, this check still refuses 2 of 40 rows, and none of 1,000 rows. Not changed: small numbers that add up by chance beside a name such as `All Risks` still refuse a file.
+  3. The odds used the common divisor of the whole column, so 9.99, 9.99, 9.99, 29.97 was refused. They now use that of the summands, and the frequency of the number among the first 512. `StoresRowsThatOnlyResembleATotal`, `StoresRepeatedPricesAndLargeIntegers`. The rest is [bug 831](bug_831_prices_and_names_as_totals.md).
   4. The relative tolerance of 1e-12 made a repeated integer of 19 digits the sum of its copy and all small numbers. An integer may now differ only by rounding. `StoresRepeatedPricesAndLargeIntegers`.
 - **Test.** `CsvTotalsTest`.
 - **Cost.** `tercet reference` on 3 million rows of 5 fields took 3.29, 3.30 and 3.08 s of CPU time, against 2.35, 2.51 and 2.20 s. Of 10,000 random columns each (`RarelyFindsATotalAmongRandomNumbers`), it refuses at most 1 with amounts in cents, and with small integers up to 0.34% at 5 or 10 rows, 0.18% at 20 and 0.06% at 200. These figures precede `GroupTracker`, whose cost was not measured. A journal without signs that has an entry of three or more debits and one credit may need `--total-row keep`, and so does a name such as `Seguro Total`.

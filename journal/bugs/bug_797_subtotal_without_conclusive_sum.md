@@ -1,9 +1,11 @@
-# Bug 797: a subtotal without a known label or a conclusive sum is stored (open)
+# Bug 797: a subtotal without a known label or a conclusive sum is stored (open in part)
 
 - **Found by** the fix of [bug 655](bug_655_totals_above_last_rows.md), and an independent test of it, by a model.
-- **Symptom.** The row is stored with exit code 0 if its summands cancel, are few and small, or are all in ignored columns; if it is rounded and stands above its group or after a small first group; or if it is a mean above the last 8 rows.
-  By the code, so is one above a group of more than 2 MB, or after only small groups in the first 2 MB. An empty name does not help if other rows have one too.
-- **Cause.** Ordinary rows match such sums by chance, as a ledger's postings and 3 + 4 + 2 = 9 do. Ignored columns are not parsed, and only the last rows are compared with means.
-- **Attempts.** Weaker thresholds refused ordinary files (bug 655). Not tried: parsing ignored columns, means above the last rows, and accepting several consecutive matches of signed amounts.
+- **Symptom.** The row was stored with exit code 0 if its summands cancelled or were all in ignored columns, if it was rounded and stood above its group or after a small first group, or if it was a mean such as `North Average` above the last 8 rows. It still is if its summands are few and small.
+- **Cause.** Ordinary rows match such sums by chance, as a ledger's postings and 3 + 4 + 2 = 9 do. Ignored columns were not parsed.
+- **Fix.** Ignored fields that have only numbers get the same `SumProfile` as columns. `GroupTracker` allows for rounding. Cancellation excuses a match only if another row has that amount, with either sign, or if the amount is small. `GROUP Average` is a label like `GROUP Total`.
+- **No fix for the rest.** `Alton,3`, `Bath,4`, `York,2`, `North,9` is also the export of four towns, byte for byte, and `StoresRowsThatOnlyResembleATotal` requires such rows to be stored. A reader sees only the bytes, the schema and the declaration, so it stores both files or refuses both. Refusing every number that is the sum of its neighbours refuses most columns of small integers ([bug 661](bug_661_footer_like_row.md)).
+- **Not tried.** Unlabelled subtotals are followed only in the first 2 MB, unless one is the sum of all rows above; those of signed amounts only among the first 512 numbers; and means above the last 8 rows are found only by that label.
 - **Workaround.** Export without subtotals, or declare a `--control-total` or `--control-count` of the data rows.
-- **Test.** Five cases of `undetected_totals_and_lost_rows`, which are expected to fail.
+- **Test.** In `CsvTotalsTest`: `RefusesAnUnlabelledSubtotalOfSignedAmounts`, `RefusesARoundedSubtotalAboveItsGroupOrAfterASmallOne`, `RefusesAGroupAverageLabelButNoRating`, `RefusesATotalInAFieldThatTheTableLacks`. `undetected_totals_and_lost_rows.subtotal_of_few_small_numbers` is expected to fail.
+- **Cost.** `tercet reference` on 2 million rows with four ignored fields of numbers took 3.07, 2.39 and 2.58 s of CPU time, against 2.29, 1.78 and 1.87 s. Of 100 generated files with seven ignored columns of numbers, 1 is refused, and none of 100 ledgers and 100 account statements.

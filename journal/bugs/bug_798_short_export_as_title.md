@@ -1,8 +1,10 @@
-# Bug 798: a short earlier export is skipped as a title (open)
+# Bug 798: a short earlier export was skipped as a title
 
 - **Found by** an independent test of the fix of [bug 677](bug_677_first_export_as_title.md), by a model.
-- **Symptom.** Lines above the header that share no names with it are skipped with exit code 0: with two columns, up to 4 rows with numbers or 11 lines of texts; with more columns, a header and one row.
-- **Cause.** A title of keys and values has the same shape, and must load.
-- **Attempts.** The limits were lowered to those above. Lower ones would refuse such titles.
-- **Workaround.** Add each export as a file of its own.
-- **Test.** `undetected_totals_and_lost_rows.short_earlier_export`, which is expected to fail.
+- **Symptom.** Lines above the header that shared no names with it were skipped with exit code 0: with two columns, up to 4 rows with numbers or 11 lines of texts; with more columns, a header and one row.
+- **Cause.** Any lines were a title unless they reached one of three limits of regularity.
+- **Failed attempt.** Lowering those limits. A title of keys and values has the shape of an export, so no limit separates them.
+- **Fix.** The limits are deleted. `csv_title.cc` has an allow-list: lines of one value, and either one line of several or only comments and properties with known, distinct keys. An export has a header and a row, and so is refused at any length. All usual separators are tried, also if one is declared, and a single valid row with another separator is refused too.
+- **Remaining.** Lines without any usual separator, such as a report of fixed width, have the bytes of a title of texts. They are no CSV rows of a table with several columns, and are skipped.
+- **Test.** `CsvLostRowsTest.RefusesAnEarlierExportOfAnyLength`, `SkipsATitleOfTextsCommentsAndProperties`, `undetected_totals_and_lost_rows.short_earlier_export`.
+- **Cost.** A title with two lines of several values, of which one has an unknown key without a colon, needs `--title-lines`.

@@ -8,6 +8,7 @@
 #include "common/ascii.h"
 #include "local/ingest/csv/csv_columns.h"
 #include "local/ingest/csv/csv_text.h"
+#include "local/ingest/csv/csv_title.h"
 
 namespace tercet {
 namespace {
@@ -16,20 +17,10 @@ constexpr size_t kMaxTitleLineCount = 50;  // unless it is declared
 constexpr size_t kMaxFieldCount = 4096;
 constexpr size_t kSampleRecordCount = 100;
 
-std::vector<std::string> NormalizeNames(const CsvRecord& record) {
-  std::vector<std::string> names(record.fields.size());
-  std::ranges::transform(record.fields, names.begin(), NormalizeName, &CsvField::text);
-  return names;
-}
-
 // The separator that Excel's first line `sep=;` names. Empty for another line.
 std::string GetNamedSeparator(std::string_view line) {
   if (line.size() > 2 && line.starts_with('"') && line.ends_with('"')) line = line.substr(1, line.size() - 2);
   return line.starts_with("sep=") && line.size() == 5 ? std::string(line.substr(4)) : "";
-}
-
-size_t CountFilledFields(const CsvRecord& record) {
-  return record.fields.size() - std::ranges::count_if(record.fields, IsBlankField);
 }
 
 class HeaderReader {
@@ -39,8 +30,9 @@ class HeaderReader {
         file_(file),
         format_(file.csv_format),
         layout_(file.csv_layout),
-        separators_(format_.separator.empty() ? std::vector<std::string>{",", ";", "\t", "|"}
-                                              : std::vector{format_.separator}),
+        separators_(format_.separator.empty()
+                        ? std::vector<std::string>(kUsualSeparators.begin(), kUsualSeparators.end())
+                        : std::vector{format_.separator}),
         min_text_size_(text.size() - std::min(text.size(), kMaxRecordBytes)),
         text_(text),
         line_number_(line_number) {}
@@ -59,7 +51,7 @@ class HeaderReader {
       SkipLine(format_.has_no_header ? header_.subheader_lines : header_.title_lines);
     const size_t declared_line_count = header_.title_lines.size();
     format_.has_no_header ? AssumeSchemaOrder() : FindHeader();
-    CheckTitle(std::span(header_.title_lines).subspan(declared_line_count));
+    CheckTitle(table_, file_, header_, std::span(header_.title_lines).subspan(declared_line_count));
     for (uint64_t count = 0; count < format_.subheader_line_count.value_or(0) && !text_.empty(); ++count)
       SkipLine(header_.subheader_lines);
     CountSurplusFields();
@@ -93,16 +85,6 @@ class HeaderReader {
     return records;
   }
 
-  // CsvLayout::column_fields of the columns that `names` has.
-  std::map<size_t, size_t> MatchColumns(const std::vector<std::string>& names) const {
-    std::map<size_t, size_t> column_fields;
-    for (size_t column = 0; column < table_.columns.size(); ++column) {
-      const auto name = std::ranges::find(names, NormalizeName(table_.columns[column].name));
-      if (name != names.end()) column_fields[column] = name - names.begin();
-    }
-    return column_fields;
-  }
-
   void SetFieldNames(const std::vector<std::string>& names) {
     if (names.size() > kMaxFieldCount) {
       throw CsvError(line_number_, fmt::format(" has {} fields, but at most {} are supported", names.size(),
@@ -117,7 +99,7 @@ class HeaderReader {
     }
     header_.field_names = names;
     layout_.field_count = names.size();
-    layout_.column_fields = MatchColumns(names);
+    layout_.column_fields = MatchColumns(table_, names);
   }
 
   bool HasPartitionValue(const ColumnDefinition& column) const {
@@ -180,7 +162,7 @@ class HeaderReader {
       if (line.size() < kMaxRecordBytes) CheckCharacters(line, line_number, format_);
       for (const std::string& separator : separators_) {
         const CsvRecord record = TryParse(start, separator);
-        const std::pair counts(MatchColumns(NormalizeNames(record)).size(), record.fields.size());
+        const std::pair counts(MatchColumns(table_, NormalizeNames(record)).size(), record.fields.size());
         if (counts.first == 0 || counts <= best_counts) continue;
         best_counts = counts;
         header_line_number = line_number;
@@ -204,80 +186,6 @@ class HeaderReader {
     header_.is_padded = std::ranges::any_of(
         record.fields, [](const CsvField& field) { return TrimSpaces(field.text) != field.text; });
     line_number_ = parser.GetNextLineNumber();
-  }
-
-  // Sorting or concatenating files moves rows above the header. So a line is a title only if it is no row of
-  // this header, nor of an earlier one.
-  void CheckTitle(std::span<const CsvExcerpt> lines) const {
-    const auto fail_line = [&](size_t index, const std::string& cause) {
-      const CsvSettings title = {{"title-lines", std::to_string(lines.back().line_number)}};
-      throw CsvError(lines[index].line_number, cause, {{"the lines above the header are a title", title}});
-    };
-    const CsvColumns columns(table_, format_, layout_);
-    for (size_t index = 0; index < lines.size(); ++index) {
-      std::string text;  // a record may have several lines
-      for (const CsvExcerpt& line : lines.subspan(index)) text.append(line.text).push_back('\n');
-      for (const std::string& separator : separators_) {
-        if (IsEarlierHeader(lines.subspan(index), separator))
-          fail_line(index, " starts the first of two parts with different headers, unless it is a title");
-        if (StartsTable(lines.subspan(index), separator))
-          fail_line(index,
-                    " starts a table above the header; add it as a file of its own, unless it is a title");
-      }
-      const CsvRecord record = TryParse(text, layout_.dialect.separator);
-      if (std::ranges::all_of(record.fields, IsBlankField)) continue;
-      const auto [valid_count, invalid_count] = columns.CountValues(record.fields);
-      const bool is_short = record.fields.size() < layout_.field_count;
-      if (valid_count >= invalid_count + (is_short ? 2 : 0) ||
-          (valid_count > 0 && invalid_count == 0 && CountFilledFields(record) >= 3))
-        fail_line(index, " looks like a row, but is above the header; move it, unless it is a title");
-    }
-  }
-
-  // Whether two or half of the fields of the first of `lines` are the header's, and another line fits them.
-  bool IsEarlierHeader(std::span<const CsvExcerpt> lines, const std::string& separator) const {
-    const std::vector<std::string> names = NormalizeNames(TryParse(lines[0].text, separator));
-    const CsvLayout layout{.field_count = names.size(), .column_fields = MatchColumns(names)};
-    const size_t match_count = std::ranges::count_if(names, [&](const std::string& name) {
-      return !name.empty() && std::ranges::count(header_.field_names, name) > 0;
-    });
-    if (match_count == 0 || (match_count == 1 && 2 + std::ranges::count(names, "") < std::ssize(names)))
-      return false;
-    const CsvColumns columns(table_, format_, layout);
-    return std::ranges::any_of(lines.subspan(1), [&](const CsvExcerpt& line) {
-      const CsvRecord row = TryParse(line.text, separator);
-      if (match_count == 1) return CountFilledFields(row) > 0 && columns.MayBeRow(row.fields);
-      return CountFilledFields(row) > 0 && row.fields.size() >= names.size();
-    });
-  }
-
-  // Whether the first of `lines` are too regular for a title, whatever their columns: three have equally many
-  // fields and at least three values, twelve have two values, or five have a number in the same field, which
-  // the same unit may follow.
-  bool StartsTable(std::span<const CsvExcerpt> lines, const std::string& separator) const {
-    const size_t field_count = TryParse(lines[0].text, separator).fields.size();
-    size_t filled_line_count = 0;
-    size_t pair_line_count = 0;
-    std::vector<size_t> number_counts(field_count);
-    std::vector<std::string> units(field_count);
-    for (const CsvExcerpt& line : lines) {
-      const CsvRecord record = TryParse(line.text, separator);
-      if (record.fields.size() != field_count) break;
-      if (CountFilledFields(record) >= 3 && ++filled_line_count == 3) return true;
-      if (CountFilledFields(record) >= 2 && ++pair_line_count == 12) return true;
-      for (size_t index = 0; index < field_count; ++index) {
-        std::string_view text = record.fields[index].text;
-        const std::string unit(text.substr(std::min(text.find(' '), text.size())));
-        if (field_count > 1) text.remove_suffix(unit.size());
-        const bool is_number = !text.empty() &&
-                               text.find_first_not_of("0123456789.,-/") == std::string_view::npos &&
-                               text.find_first_of("0123456789") != std::string_view::npos;
-        if (std::exchange(units[index], unit) != unit) number_counts[index] = 0;
-        number_counts[index] = is_number ? number_counts[index] + 1 : 0;
-        if (number_counts[index] == 5) return true;
-      }
-    }
-    return false;
   }
 
   // If a value contains an unquoted separator, the empty surplus field is the row's last value.
@@ -340,6 +248,21 @@ std::string NormalizeName(std::string_view name) {
   std::ranges::replace(normalized, '\n', '_');
   std::erase(normalized, '\r');
   return normalized;
+}
+
+std::vector<std::string> NormalizeNames(const CsvRecord& record) {
+  std::vector<std::string> names(record.fields.size());
+  std::ranges::transform(record.fields, names.begin(), NormalizeName, &CsvField::text);
+  return names;
+}
+
+std::map<size_t, size_t> MatchColumns(const TableDefinition& table, const std::vector<std::string>& names) {
+  std::map<size_t, size_t> column_fields;
+  for (size_t column = 0; column < table.columns.size(); ++column) {
+    const auto name = std::ranges::find(names, NormalizeName(table.columns[column].name));
+    if (name != names.end()) column_fields[column] = name - names.begin();
+  }
+  return column_fields;
 }
 
 CsvHeader ReadCsvHeader(const TableDefinition& table, SourceFile& file, std::string_view& text,

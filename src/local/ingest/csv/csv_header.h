@@ -1,6 +1,8 @@
 // Reads the lines of a CSV file above its first row.
 #pragma once
 
+#include <array>
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -8,6 +10,8 @@
 #include "local/ingest/source_file.h"
 
 namespace tercet {
+
+inline constexpr std::array kUsualSeparators = {",", ";", "\t", "|"};
 
 struct CsvHeader {
   std::vector<std::string> field_names;  // by NormalizeName; the table's if the file has no header
@@ -21,6 +25,9 @@ struct CsvHeader {
 
 // Trimmed, in lower case, and with underscores for spaces and line breaks.
 std::string NormalizeName(std::string_view name);
+std::vector<std::string> NormalizeNames(const CsvRecord& record);
+// CsvLayout::column_fields of the columns that the normalized `names` has.
+std::map<size_t, size_t> MatchColumns(const TableDefinition& table, const std::vector<std::string>& names);
 
 // Removes those lines from `text`, and advances `line_number`, on which it starts. `text` has the rest of the
 // file, or more than 3 * kMaxRecordBytes. Sets the separator, the field counts and `column_fields` of

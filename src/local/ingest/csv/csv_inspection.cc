@@ -175,7 +175,7 @@ class CsvInspector {
       profile_->feature_logs.push_back(
           CheckFooter(database_, *columns_, *profile_, header_, footer, is_complete));
       CheckSigns(format_, profile_->feature_logs);
-      profile_->CheckTotalRows(*columns_);
+      profile_->CheckTotalRows(*columns_, header_);
     } catch (CsvError& error) {
       const std::vector<CsvExcerpt> last_lines =
           RemoveLastLines(all_text, line_number, kLastRowCount, layout_.dialect.separator);

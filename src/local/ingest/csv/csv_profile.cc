@@ -13,6 +13,9 @@ namespace {
 
 using enum ParsedValue::Fit;
 
+// Of a field that the table lacks. Longer numbers are identifiers.
+SqlType GetIgnoredNumberType() { return MakeDecimalType(18, 4); }
+
 void KeepFirst(CsvExcerpt& first, uint64_t line_number, std::string_view text) {
   if (first.line_number == 0) first = {line_number, fmt::format("{:.100}", text)};
 }
@@ -44,6 +47,22 @@ bool AddValue(ColumnProfile& profile, const CsvColumn& column, std::string_view 
     KeepFirst(profile.first_conflict, line_number, text);
   }
   return profile.fitting_spellings != 0;
+}
+
+// Returns whether `field` is a number of `parser` or NULL.
+bool AddIgnoredNumber(SumProfile& profile, const ValueParser& parser, const CsvColumns& columns,
+                      const CsvField& field, uint64_t line_number) {
+  const std::string_view text = TrimSpaces(field.text);
+  if (text.empty() || text == columns.GetFormat().null_text) return true;
+  const size_t count = parser.GetSpellingCount();
+  const size_t first = columns.GetLayout().dialect.separator == ";" ? 1 : 0;  // a decimal comma
+  for (size_t index = first; index < first + count; ++index) {
+    const ParsedValue parsed = parser.ParseValue(text, index % count);
+    if (parsed.fit != kExact) continue;
+    profile.AddNumber(parsed.value, line_number, /*is_marked=*/false);
+    return true;
+  }
+  return false;
 }
 
 // In an ignored field, "GROUP Total" counts only if `record` has an empty field or `previous_row` has GROUP.
@@ -104,6 +123,8 @@ CsvProfile::CsvProfile(const CsvColumns& csv_columns) : feature_logs(csv_columns
     columns.push_back(
         {.spellings = std::vector<SpellingProfile>(count), .fitting_spellings = (1U << count) - 1});
   }
+  for (size_t field = 0; field < feature_logs.size(); ++field) ignored_numbers[field] = {};
+  for (const auto& [column, field] : csv_columns.GetLayout().column_fields) ignored_numbers.erase(field);
 }
 
 void CsvProfile::AddRecords(const CsvColumns& csv_columns, const CsvHeader& header, CsvParser& parser,
@@ -111,6 +132,7 @@ void CsvProfile::AddRecords(const CsvColumns& csv_columns, const CsvHeader& head
   std::array<std::pair<uint64_t, std::string_view>, kLastRowCount> recent_rows;  // by row index, cyclically
   std::vector<bool> is_ignored(feature_logs.size(), true);
   for (const auto& [column, field] : csv_columns.GetLayout().column_fields) is_ignored[field] = false;
+  const ValueParser ignored_parser(GetIgnoredNumberType(), csv_columns.GetFormat());
   for (bool is_valid = true; is_valid && text.size() > kept_byte_count;) {
     const CsvRecord& record = parser.ParseRecord(text);
     if (!csv_columns.IsRow(record)) continue;
@@ -120,12 +142,16 @@ void CsvProfile::AddRecords(const CsvColumns& csv_columns, const CsvHeader& head
     const bool is_marked = marked_rows.AddRow(csv_columns.GetFormat(), record);
     const bool is_single_line = parser.GetNextLineNumber() <= record.line_number + 1;
     for (size_t index = 0; index < feature_logs.size(); ++index) {
-      if (is_single_line) feature_logs[index].features |= MakeFeatureSet(CsvFeature::kSingleLineRow);
       const std::string_view field_text = record.fields[index].text;
       if (HasSubtotalLabel(record, field_text, previous_row, is_ignored[index]))
         feature_logs[index].AddFeatures(MakeFeatureSet(CsvFeature::kTotal), record.line_number, field_text);
       if (is_ignored[index] && HasDecimalComma(field_text))
         feature_logs[index].AddFeatures(MakeFeatureSet(CsvFeature::kDecimalComma), record.line_number, "");
+    }
+    for (auto entry = ignored_numbers.begin(); entry != ignored_numbers.end();) {
+      const bool is_number = AddIgnoredNumber(entry->second, ignored_parser, csv_columns,
+                                              record.fields[entry->first], record.line_number);
+      entry = is_number ? std::next(entry) : ignored_numbers.erase(entry);
     }
     // Stray quotes also merge rows in a field that is no text of the table.
     for (size_t index = 0; !is_single_line && index < feature_logs.size(); ++index)
@@ -161,6 +187,10 @@ void CsvProfile::AppendProfile(const CsvProfile& other, uint64_t line_offset) {
   marked_rows.AppendRows(other.marked_rows, line_offset);
   for (const CsvExcerpt& row : other.last_rows) keep_first(last_rows.emplace_back(), row);
   if (last_rows.size() > kLastRowCount) last_rows.erase(last_rows.begin(), last_rows.end() - kLastRowCount);
+  std::erase_if(ignored_numbers,
+                [&](const auto& entry) { return !other.ignored_numbers.contains(entry.first); });
+  for (auto& [field, numbers] : ignored_numbers)
+    numbers.AppendProfile(other.ignored_numbers.at(field), line_offset, {});
   for (size_t index = 0; index < feature_logs.size(); ++index)
     feature_logs[index].AppendLog(other.feature_logs[index], line_offset);
   for (size_t index = 0; index < columns.size(); ++index) {
@@ -221,23 +251,27 @@ void CsvProfile::ChooseSpellings(const CsvColumns& csv_columns, CsvLayout& layou
   }
 }
 
-void CsvProfile::CheckTotalRows(const CsvColumns& csv_columns) const {
+void CsvProfile::CheckTotalRows(const CsvColumns& csv_columns, const CsvHeader& header) const {
   const CsvFormat& format = csv_columns.GetFormat();
+  if (format.total_row == "keep") return;
   // A declared total shows that each row is one of its summands.
   const bool needs_label = format.total_row == "skip" || !format.control_total.empty();
-  for (size_t index = 0; index < columns.size() && format.total_row != "keep"; ++index) {
+  const auto check_line = [](uint64_t line_number, const std::string& column_name) {
+    if (line_number == 0) return;
+    throw CsvError(line_number,
+                   fmt::format(" looks like a total of other rows in column {}; remove it, unless it is data",
+                               column_name),
+                   {{"no row is a total", {{"total-row", "keep"}}}});
+  };
+  for (size_t index = 0; index < columns.size(); ++index) {
     const CsvColumn& column = csv_columns.GetColumns()[index];
     if (!IsNumberType(column.parser.GetType())) continue;
     const SumProfile& numbers = columns[index].spellings[csv_columns.GetLayout().spellings[index]].numbers;
-    if (const uint64_t line_number =
-            FindTotalRow(numbers, marked_rows, column.parser.GetType(), needs_label)) {
-      throw CsvError(
-          line_number,
-          fmt::format(" looks like a total of other rows in column {}; remove it, unless it is data",
-                      column.definition.name),
-          {{"no row is a total", {{"total-row", "keep"}}}});
-    }
+    check_line(FindTotalRow(numbers, marked_rows, column.parser.GetType(), needs_label),
+               column.definition.name);
   }
+  for (const auto& [field, numbers] : ignored_numbers)
+    check_line(FindTotalRow(numbers, {}, GetIgnoredNumberType(), needs_label), header.field_names[field]);
 }
 
 __int128 GetSummand(const ParsedValue& parsed, const SqlType& type) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string_view>
 #include <vector>
 
@@ -42,11 +43,13 @@ struct CsvProfile {
   // values read them alike, and exactly. So 31/12/2026 anywhere in a column settles 01/02/2026, and 10.25
   // settles 1.500.
   void ChooseSpellings(const CsvColumns& csv_columns, CsvLayout& layout) const;
-  // Throws CsvError if FindTotalRow finds a row in some column, and no declaration says that it is data.
-  void CheckTotalRows(const CsvColumns& csv_columns) const;
+  // Throws CsvError if FindTotalRow finds a row in some field, and no declaration says that it is data.
+  void CheckTotalRows(const CsvColumns& csv_columns, const CsvHeader& header) const;
 
   uint64_t row_count = 0;
   std::vector<ColumnProfile> columns;
+  // By field, of those that the table lacks. A field is removed once it has a text that is no number.
+  std::map<size_t, SumProfile> ignored_numbers;
   std::vector<FeatureLog> feature_logs;  // by field
   std::vector<CsvExcerpt> last_rows;     // at most kLastRowCount
   MarkedRows marked_rows;

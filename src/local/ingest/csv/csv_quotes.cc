@@ -1,5 +1,6 @@
 // The signs that a quote is an ordinary character, which ClassifyQuotes finds.
 #include <algorithm>
+#include <cctype>
 
 #include "local/ingest/csv/csv_signs.h"
 
@@ -8,67 +9,81 @@ namespace {
 
 using enum CsvFeature;
 
+constexpr size_t kMaxAddressLineCount = 4;
+
 // The lines of a record, as an exporter without quoting would have meant them.
-struct LineCounts {
-  size_t line_count = 0;
-  size_t row_count = 0;            // they have a row's fields, and at least half of their values are valid
-  size_t typed_row_count = 0;      // those of them with a valid number, date or BOOLEAN
-  size_t spaced_count = 0;         // the lines after the first that have a space before a text
-  bool shares_line_break = false;  // one of them ends like the record
-  bool has_irregular_end = false;  // the first or the last has another number of fields than a row
+struct EnclosedLines {
+  size_t row_count = 0;             // they have a row's fields, and at least half of their values are valid
+  size_t valid_row_count = 0;       // those of them without an invalid value
+  bool has_short_end = false;       // the first or the last has fewer fields than a row
+  bool has_only_line_feeds = true;  // between them
+  bool has_spaced_word_in_rows = true;  // each row below the first line has a field such as " Paris"
 };
 
-LineCounts CountLines(const CsvColumns& columns, const CsvRecord& record) {
-  const CsvLayout& layout = columns.GetLayout();
-  CsvParser parser({.separator = layout.dialect.separator, .quote = '\0'});
-  LineCounts counts{.shares_line_break = record.line_break.empty()};
-  for (std::string_view text = record.text; !text.empty();) {
-    const CsvRecord& line = parser.ParseRecord(text);
-    counts.shares_line_break |= line.line_break == record.line_break;
-    if (line.text.empty()) continue;
-    ++counts.line_count;
-    if (line.fields.size() != layout.field_count + layout.surplus_field_count) {
-      counts.has_irregular_end |= line.line_number == 1 || text.empty();
-      continue;
-    }
-    const auto [valid_count, invalid_count] = columns.CountValues(line.fields);
-    counts.row_count += valid_count >= invalid_count ? 1 : 0;
-    counts.typed_row_count += valid_count >= std::max<size_t>(invalid_count, 1) ? 1 : 0;
-    const auto has_space = [&](const CsvColumn& column) {
-      return column.is_string && column.field > 0U && line.fields[*column.field].text.starts_with(' ');
-    };
-    counts.spaced_count +=
-        line.line_number > 1 && std::ranges::any_of(columns.GetColumns(), has_space) ? 1 : 0;
+// Of the best way to read `fields` as a row, in which one value contains the surplus separators.
+ValueCounts CountRowValues(const CsvColumns& columns, std::span<const CsvField> fields, size_t field_count) {
+  std::vector<CsvField> row(fields.end() - static_cast<ptrdiff_t>(field_count), fields.end());
+  ValueCounts best = columns.CountValues(row);
+  for (size_t index = 0; index < field_count && fields.size() > field_count && best.invalid_count > 0;
+       ++index) {
+    row[index] = fields[index];
+    best = std::min(best, columns.CountValues(row), [](const ValueCounts& left, const ValueCounts& right) {
+      return left.invalid_count < right.invalid_count;
+    });
   }
-  return counts;
+  return best;
 }
 
+bool IsSpacedWord(const CsvField& field) {
+  const auto is_letter = [](unsigned char byte) { return std::isalpha(byte) != 0 || byte >= 0x80; };
+  return field.text.starts_with(' ') && std::ranges::any_of(field.text, is_letter);
+}
+
+EnclosedLines InspectLines(const CsvColumns& columns, const CsvRecord& record) {
+  const CsvLayout& layout = columns.GetLayout();
+  const size_t field_count = layout.field_count + layout.surplus_field_count;
+  CsvParser parser({.separator = layout.dialect.separator, .quote = '\0'});
+  EnclosedLines lines;
+  for (std::string_view text = record.text; !text.empty();) {
+    const CsvRecord& line = parser.ParseRecord(text);
+    const bool is_first = line.line_number == 1;
+    lines.has_only_line_feeds &= text.empty() || line.line_break == "\n";
+    lines.has_short_end |= (is_first || text.empty()) && line.fields.size() < field_count;
+    if (line.text.empty() || line.fields.size() < field_count) continue;
+    const auto [valid_count, invalid_count] = CountRowValues(columns, line.fields, field_count);
+    if (valid_count < invalid_count) continue;
+    ++lines.row_count;
+    lines.valid_row_count += invalid_count == 0 ? 1 : 0;
+    lines.has_spaced_word_in_rows &= is_first || std::ranges::any_of(line.fields, IsSpacedWord);
+  }
+  return lines;
+}
+
+// Whether `text` has separators, and a space after each.
 bool HasSpaceAfterEachSeparator(std::string_view text, const std::string& separator) {
-  for (size_t index = text.find(separator); index != std::string_view::npos;
-       index = text.find(separator, index + 1)) {
+  size_t index = text.find(separator);
+  if (index == std::string_view::npos) return false;
+  for (; index != std::string_view::npos; index = text.find(separator, index + 1)) {
     if (!text.substr(index + separator.size()).starts_with(' ')) return false;
   }
   return true;
 }
 
-// Of the quoted `text` in `record`, which has several lines. No single line refutes that the others are rows.
-FeatureSet ClassifyLines(const CsvColumns& columns, const CsvHeader& header, const CsvRecord& record,
+// The quoted `text` in `record`, which has several lines, is one value if at most one of the lines may be a
+// row, or if it has a form that rows do not have.
+CsvFeature ClassifyLines(const CsvColumns& columns, const CsvHeader& header, const CsvRecord& record,
                          std::string_view text) {
-  const LineCounts counts = CountLines(columns, record);
-  const bool is_prose = !header.is_padded && counts.spaced_count > 0 &&
-                        counts.spaced_count + 1 == counts.line_count &&
-                        HasSpaceAfterEachSeparator(text, columns.GetLayout().dialect.separator);
-  const bool is_text = is_prose || text.find('"') != std::string_view::npos;
-  const bool has_many_rows = counts.row_count >= (columns.GetLayout().field_count > 1 ? 3 : 10) &&
-                             2 * counts.row_count >= counts.line_count;
-  if (counts.typed_row_count >= 5 || (has_many_rows && (!is_text || counts.row_count >= 50))) {
-    const bool is_irregular = counts.has_irregular_end || !counts.shares_line_break;
-    return MakeFeatureSet(is_irregular ? kIrregularQuotedRows : kManyQuotedRows) |
-           (counts.typed_row_count >= 5 ? MakeFeatureSet(kQuotedTypedRows) : 0);
-  }
-  return MakeFeatureSet(counts.row_count == counts.line_count && counts.shares_line_break && !is_text
-                            ? kQuotedRows
-                            : kCertainQuotes);
+  const EnclosedLines lines = InspectLines(columns, record);
+  if (lines.row_count < 2) return kCertainQuotes;
+  const bool is_prose =
+      !header.is_padded && HasSpaceAfterEachSeparator(text, columns.GetLayout().dialect.separator);
+  // Without quoting, the record would not even start and end with rows.
+  if (lines.has_short_end && (is_prose || text.find('"') != std::string_view::npos)) return kCertainQuotes;
+  const bool is_spreadsheet_cell = lines.has_only_line_feeds && record.line_break == "\r\n";
+  if (lines.row_count <= kMaxAddressLineCount &&
+      (is_spreadsheet_cell || (is_prose && lines.has_spaced_word_in_rows)))
+    return kCertainQuotes;
+  return lines.row_count == 2 && lines.valid_row_count < 2 ? kQuotedInvalidRow : kQuotedRows;
 }
 
 }  // namespace
@@ -81,7 +96,7 @@ FeatureSet ClassifyQuotes(const CsvColumns& columns, const CsvHeader& header, co
   if (!is_quoted || header.is_quoted || !format.quote.empty() ||
       (!format.escape.empty() && format.escape != "none"))
     return 0;
-  if (CountLineBreaks(text) > 0) return ClassifyLines(columns, header, record, text);
+  if (CountLineBreaks(text) > 0) return MakeFeatureSet(ClassifyLines(columns, header, record, text));
   if (text.find('"') != std::string_view::npos) return MakeFeatureSet(kCertainQuotes);
   // Exporters without quoting avoid the separators that are common in texts, except SQL clients.
   const std::string& separator = columns.GetLayout().dialect.separator;

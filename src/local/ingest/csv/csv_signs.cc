@@ -48,11 +48,9 @@ std::vector<Sign> ListSigns() {
        CsvSettings{{"unwrap", "it means the text inside"}, {"keep", "it is literal"}}},
       {kPaddingAsInHeader, "has spaces around a text, as the header has", "trim-spaces", padding},
       {kPadding, "has spaces around a text, as its whole column has", "trim-spaces", padding, kNoPadding},
-      {kQuotedRows, "opens a quote that encloses further rows, or a value of several lines", "quote", quoting,
-       kCertainQuotes},
-      {kManyQuotedRows, "opens a quote that encloses further rows, or a value of many lines", "quote",
+      {kQuotedRows, "opens a quote that encloses further rows, or a value of several lines", "quote",
        quoting},
-      {kIrregularQuotedRows, "opens a quote that encloses further rows, or a value of many lines", "quote",
+      {kQuotedInvalidRow, "opens a quote that encloses further rows, or a value of several lines", "quote",
        quoting, kCertainQuotes},
       {kNeedlessQuotes, "has quotes that its text does not need", "quote", quoting, kCertainQuotes},
       {kUnreadQuotes, "has {} around a text, as its whole column has", "quote",
@@ -86,17 +84,9 @@ FeatureSet ClassifyBackslashes(const CsvField& field) {
 }  // namespace
 
 void FeatureLog::AddFeatures(FeatureSet added_features, uint64_t line_number, std::string_view text) {
-  if ((added_features & features & MakeFeatureSet(kIrregularQuotedRows)) != 0 &&
-      GetOccurrence(kIrregularQuotedRows).line_number != line_number)
-    added_features |= MakeFeatureSet(kCertainQuotes);
   for (FeatureSet rest = added_features & ~features; rest != 0; rest &= rest - 1)
     first_occurrences[std::countr_zero(rest)] = {line_number, fmt::format("{:.100}", text)};
   features |= added_features;
-  constexpr FeatureSet kMergedRows = MakeFeatureSet(kQuotedTypedRows, kSingleLineRow);
-  if ((features & (kMergedRows | MakeFeatureSet(kManyQuotedRows))) == kMergedRows) {
-    first_occurrences[static_cast<int>(kManyQuotedRows)] = GetOccurrence(kQuotedTypedRows);
-    features |= MakeFeatureSet(kManyQuotedRows);
-  }
 }
 
 void FeatureLog::AppendLog(const FeatureLog& other, uint64_t line_offset) {

@@ -30,16 +30,10 @@ enum class CsvFeature {
   kNoTextExport,  // neither PostgreSQL nor MySQL writes it; it counts for all columns
   kNoIdentifier,  // it has no digit
   kNeedlessQuotes,
-  kQuotedRows,
-  kManyQuotedRows,
-  // Likewise, but a line with one of the quotes is no row, or the enclosed line breaks are of another kind.
-  // Two are kCertainQuotes.
-  kIrregularQuotedRows,
-  // A value encloses five rows with valid numbers or dates. Beside kSingleLineRow, that is kManyQuotedRows.
-  kQuotedTypedRows,
-  kSingleLineRow,
-  kCertainQuotes,  // which no exporter without quoting can have written
-  kDecimalComma,   // in a field that the table lacks
+  kQuotedRows,        // no other value refutes it, since stray quotes may stand beside proper ones
+  kQuotedInvalidRow,  // only two lines resemble rows, and one of them has an invalid value
+  kCertainQuotes,     // which no exporter without quoting can have written
+  kDecimalComma,      // in a field that the table lacks
   // Of a row.
   kTotal,
   kTrailer,

@@ -26,11 +26,13 @@ struct NumberSum {
   uint64_t nonzero_count = 0;
 };
 
-// The first rows that have each mark: a word such as Total, or NULL in one of the first fields. If a file has
-// subtotals, so have its first marked rows.
+// The first rows that have each mark: a word such as Total, a name such as All Risks, or NULL in one of the
+// first fields. If a file has subtotals, so have its first marked rows.
 struct MarkedRows {
   static constexpr size_t kLabelMark = 0;
-  static constexpr size_t kMarkCount = 16;
+  static constexpr size_t kNameMark = 1;
+  static constexpr size_t kFirstNullMark = 2;
+  static constexpr size_t kMarkCount = 17;
   static constexpr size_t kMaxRowCount = 16;
 
   // Returns whether `record` is kept.
@@ -42,7 +44,7 @@ struct MarkedRows {
   std::array<std::vector<uint64_t>, kMarkCount> line_numbers;  // ascending
 };
 
-// Follows groups with exact subtotals from a column's first number on. A match that is too weak to refuse the
+// Follows groups with subtotals from a column's first number on. A match that is too weak to refuse the
 // file still shows where the next group starts.
 struct GroupTracker {
   struct Group {
@@ -98,13 +100,13 @@ enum class SumMatch { kNone, kRounded, kManyDigits, kManySummands };
 SumMatch CompareSum(__int128 number, __int128 exact_sum, double count, const SqlType& type);
 
 // The first line whose number equals the sum of all other rows, or of the rows next to it, if that is
-// unlikely to be a coincidence. Zero if there is none. With `needs_label`, only rows with kLabelMark count.
+// unlikely to be a coincidence. Zero if there is none. With `needs_label`, only rows with such words count.
 uint64_t FindTotalRow(const SumProfile& profile, const MarkedRows& marked_rows, const SqlType& type,
                       bool needs_label);
 
 // Whether `text` names a subtotal or grand total, whatever the row's numbers.
 bool IsSubtotalLabel(std::string_view text);
-// Of the label "GROUP Total", as Excel writes it. nullopt for another text.
+// Of the label "GROUP Total" or "GROUP Average", as Excel writes it. nullopt for another text.
 std::optional<std::string_view> GetSubtotalGroup(std::string_view text);
 
 }  // namespace tercet

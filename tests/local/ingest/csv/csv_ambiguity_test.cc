@@ -18,13 +18,6 @@ struct Sample {
   std::vector<std::string> additions;
 };
 
-uint64_t CountLines(const std::string& text) { return std::ranges::count(text, '\n'); }
-
-// The result of ReadCsv has that many rows.
-auto HasRowCount(uint64_t row_count) {
-  return AllOf(testing::Not(HasSubstr("t.csv")), testing::ResultOf(CountLines, row_count));
-}
-
 std::string RepeatRow(const std::string& row_format, int count) {
   std::string rows;
   for (int row = 1; row <= count; ++row) rows += fmt::format(fmt::runtime(row_format), row);

@@ -47,12 +47,9 @@ TEST(CsvFalseRefusalTest, LoadsOrdinaryFilesWithoutADeclaration) {
   std::mt19937_64 random(1);
   for (const Table& table : kTables) {
     for (const int row_count : kRowCounts) {
-      int refusal_count = 0;
-      for (int file = 0; file < kFileCount; ++file) {
-        if (ReadCsv(table.columns, GenerateFile(table, row_count, random)).find("t.csv") != std::string::npos)
-          ++refusal_count;
-      }
-      EXPECT_EQ(refusal_count, 0) << table.header << " with " << row_count << " rows";
+      for (int file = 0; file < kFileCount; ++file)
+        EXPECT_THAT(ReadCsv(table.columns, GenerateFile(table, row_count, random)), HasRowCount(row_count))
+            << table.header;
     }
   }
 }

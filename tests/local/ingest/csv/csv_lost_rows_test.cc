@@ -49,6 +49,56 @@ TEST(CsvLostRowsTest, RefusesTwoPairsOfStrayQuotesAroundTypedRows) {
               HasSubstr("line 2 opens a quote"));
 }
 
+TEST(CsvLostRowsTest, RefusesStrayQuotesAroundAnyNumberOfRowsWhateverTheOtherRowsAre) {
+  for (const std::string& columns : {kAmount, std::string("name VARCHAR, amount VARCHAR")}) {
+    for (const int row_count : {0, 1, 2, 4}) {
+      const std::string quoted_rows =
+          "\"Alder, Inc,1.50\n" + RepeatRow("Town,{}.25\n", row_count) + "Birch\",2.50\n";
+      for (const std::string& other_rows : {std::string(), quoted_rows, quoted_rows + "Elm,1\n",
+                                            std::string("\"5\"\" pipe\",1\n\"a\nb\",2\n")})
+        EXPECT_THAT(ReadCsv(columns, fmt::format("name,amount\n{}{}", quoted_rows, other_rows)),
+                    HasSubstr("line 2 opens a quote"))
+            << quoted_rows << other_rows;
+    }
+  }
+}
+
+TEST(CsvLostRowsTest, StoresQuotedListsAndSpreadsheetCells) {
+  for (const std::string& text : {"Basket\n" + RepeatRow("Part {0}, {0}\n", 60) + "End",
+                                  "Basket\n" + RepeatRow("Part {0},{0}\n", 6) + "5\"\""}) {
+    std::string value = text;
+    if (value.ends_with('"')) value.pop_back();
+    EXPECT_EQ(ReadCsv(kAmount, "name,amount\n\"" + text + "\",1\nElm,2\n"), value + "|1.00\nElm|2.00\n");
+  }
+  EXPECT_EQ(ReadCsv(kAmount, "name,amount\r\n\"Via Roma,4\nRoma\",5\r\n"), "Via Roma,4\nRoma|5.00\n");
+  const std::string columns = "id INTEGER, note VARCHAR, amount INTEGER";
+  const std::string content = "id,note,amount\n1,\"Paid 1,200 on Monday\nDear Sir,\",5\n";
+  EXPECT_THAT(ReadCsv(columns, content), HasSubstr("line 2 opens a quote"));
+  EXPECT_EQ(ReadCsv(columns, content + "2,\"a\nb\",7\n"), "1|Paid 1,200 on Monday\nDear Sir,|5\n2|a\nb|7\n");
+}
+
+TEST(CsvLostRowsTest, RefusesAnEarlierExportOfAnyLength) {
+  for (const std::string first_export :
+       {"Kunde;Betrag\nAlder;1,5\n", "Kunde,Ort\nAlder,York\n", "Kunde|Betrag\nAlder|\n",
+        "Kunde\tNr\tOrt\nBo\tA\tYork\n", "Loans\n\nClient, City\n\nAlder, York\n\n",
+        "Date;Sum\n2026-01-05;7\n", "Type;Code\nAccount;A\nAccount;B\n",
+        "\"Kunde\";\"Ort\"\n\"Al\nder\";\"York\"\n", "Alder;1.5\n", "Nr\n17\n18\n"}) {
+    for (const CsvFormat& format : {CsvFormat{}, {.separator = ","}}) {
+      EXPECT_THAT(ReadCsv(kAmount, first_export + "name,amount\nElm,5\n", format),
+                  HasSubstr("state --title-lines"))
+          << first_export;
+    }
+  }
+}
+
+TEST(CsvLostRowsTest, SkipsATitleOfTextsCommentsAndProperties) {
+  for (const std::string title :
+       {"Acme, Inc.\nLoans of 2026\n31.12.2026\n", "# Exported: 1 May, 2026\n# Source: Leeds, UK\n",
+        "Kontoinhaber;Acme\nAnfangssaldo;1.200,50 EUR\nEndsaldo;7,25 EUR\n\n",
+        "\"Acme, Inc.\"\nCost centre:;A7\nApproved by:;Lee, Ann\n"})
+    EXPECT_EQ(ReadCsv(kAmount, title + "name;amount\nElm;5\n"), "Elm|5.00\n") << title;
+}
+
 TEST(CsvLostRowsTest, RefusesAnEarlierExportOfTwoColumnsWithoutPlainNumbers) {
   for (const std::string& rows : {RepeatRow("Bo;{},5 EUR\n", 5), RepeatRow("K{};York\n", 11)}) {
     EXPECT_THAT(ReadCsv(kAmount, "Kunde;Wert\n" + rows + "name,amount\nAlder,5\n"),

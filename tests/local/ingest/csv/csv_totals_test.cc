@@ -14,7 +14,6 @@ namespace tercet {
 namespace {
 
 using ::testing::HasSubstr;
-using ::testing::Not;
 
 const std::string kColumns = "name VARCHAR, amount DECIMAL(14,2)";
 const std::string kHeader = "region,name,amount\n";
@@ -55,7 +54,7 @@ void ExpectRefusedTotal(const std::string& above, const std::string& total, cons
 TEST(CsvTotalsTest, RefusesATotalOrSubtotalWithAnyLabel) {
   const Group north("North", 12);
   const Group south("South", 15);
-  EXPECT_THAT(ReadCsv(kColumns, kHeader + north.rows + south.rows), Not(HasSubstr("t.csv")));
+  EXPECT_THAT(ReadCsv(kColumns, kHeader + north.rows + south.rows), HasRowCount(27));
   for (const std::string labels : {"Total,Total", "Bank,Yhteens\u00E4", "North,", ",", "All,All"}) {
     for (const int rounding_error : {0, 2}) {
       const std::string total = FormatTotal(labels, north.cents + south.cents + rounding_error);
@@ -136,15 +135,81 @@ TEST(CsvTotalsTest, RefusesTheSubtotalsOfIdenticalGroups) {
   ExpectRefusedTotal(north.rows, total, later_groups + north.rows);
 }
 
+TEST(CsvTotalsTest, RefusesAnUnlabelledSubtotalOfSignedAmounts) {
+  const Group north("North", 12, true);
+  const std::string total = FormatTotal("North,Nord", north.cents);
+  ExpectRefusedTotal(north.rows, total, Group("South", 15, true).rows);
+  ExpectRefusedTotal("", total, north.rows + Group("South", 15, true).rows);
+}
+
+TEST(CsvTotalsTest, RefusesARoundedSubtotalAboveItsGroupOrAfterASmallOne) {
+  const Group north("North", 12);
+  const std::string total = FormatTotal("North,Nord", north.cents - 1);
+  ExpectRefusedTotal("", total, north.rows + Group("South", 15).rows);
+  ExpectRefusedTotal("East,a,5.01\nEast,Ost,5.01\n" + north.rows, total, Group("South", 15).rows);
+}
+
+TEST(CsvTotalsTest, RefusesAGroupAverageLabelButNoRating) {
+  const std::string rows = Group("North", 12).rows;
+  for (const std::string mean : {"x,North Average,71.11\n", "x,Nord Mittelwert,9\n"})
+    ExpectRefusedTotal(rows, mean, rows);
+  EXPECT_THAT(ReadCsv(kColumns, kHeader + "x,Above Average,5\nx,Below Average,7\n" + rows), HasRowCount(14));
+}
+
+TEST(CsvTotalsTest, RefusesATotalInAFieldThatTheTableLacks) {
+  const std::string columns = "region VARCHAR, name VARCHAR";
+  const Group north("North", 12);
+  const Group south("South", 200'000);
+  ExpectRefusedTotal(north.rows, FormatTotal("North,Nord", north.cents), north.rows, columns);
+  ExpectRefusedTotal(south.rows, FormatTotal("Bank,Book", south.cents), "", columns);
+  EXPECT_THAT(ReadCsv(columns, kHeader + north.rows + south.rows), HasRowCount(200'012));
+}
+
+TEST(CsvTotalsTest, TakesANameWithAllForALabelOnlyBesideALargeSumOrThatOfAllRows) {
+  const std::string small_rows = "a,Fire,3\na,Theft,4\n";
+  std::string later_rows;
+  for (int row = 0; row < 10; ++row) later_rows += fmt::format("a,Flood,{}\n", 2 + row % 4);
+  EXPECT_THAT(ReadCsv(kColumns, kHeader + small_rows + "a,All Risks,7\n" + later_rows), HasRowCount(13));
+  ExpectRefusedTotal("", "a,All Risks,7\n", small_rows);
+  ExpectRefusedTotal("a,Fire,301\na,Theft,409\n", "a,All Risks,710\n", later_rows);
+}
+
+TEST(CsvTotalsTest, RarelyFindsATotalAmongPricesTimesAQuantity) {
+  constexpr int kFileCount = 5000;
+  std::mt19937_64 random(1);
+  constexpr std::array kPrices = {499, 999, 1499, 1999, 2999, 4999};
+  constexpr std::array kQuantities = {1, 1, 1, 1, 2, 2, 3, 4, 5};
+  for (const uint64_t row_count : {20, 40, 200}) {
+    int refusal_count = 0;
+    for (int file = 0; file < kFileCount; ++file) {
+      SumProfile profile;
+      for (uint64_t line_number = 1; line_number <= row_count; ++line_number) {
+        const __int128 price = kPrices[random() % kPrices.size()];
+        profile.AddNumber(price * kQuantities[random() % kQuantities.size()], line_number,
+                          /*is_marked=*/false);
+      }
+      refusal_count += FindTotalRow(profile, {}, MakeDecimalType(9, 2), /*needs_label=*/false) != 0 ? 1 : 0;
+    }
+    EXPECT_LE(refusal_count, kFileCount / 1000) << row_count << " rows";
+  }
+}
+
+TEST(CsvTotalsTest, StoresALastPriceThatIsTheMeanIfAnotherRowHasIt) {
+  std::string rows;
+  for (const int cents : {998, 5000, 1997, 4001, 499, 5499, 2499, 3499}) rows += FormatTotal("a,a", cents);
+  EXPECT_THAT(ReadCsv(kColumns, kHeader + "a,a,29.99\n" + rows + "a,a,29.99\n"), HasRowCount(10));
+  ExpectRefusedTotal(rows, "a,a,29.99\n", "");
+}
+
 TEST(CsvTotalsTest, StoresRepeatedPricesAndLargeIntegers) {
   std::string orders = kHeader + "a,a,4.99\na,b,9.99\na,c,14.99\na,d,29.97\n";
   for (int row = 0; row < 100; ++row) orders += FormatTotal("a,e", (499 + row % 4 * 500) * (1 + row % 3));
-  EXPECT_THAT(ReadCsv(kColumns, orders), Not(HasSubstr("t.csv")));
+  EXPECT_THAT(ReadCsv(kColumns, orders), HasRowCount(104));
   std::string keys = "name,id\n";
   for (int copy = 0; copy < 3; ++copy) {
     keys += "a,\na,4404373456501179915\n";
     for (int id = 0; id < 255; ++id) keys += fmt::format("a,{}\n", id);
-    EXPECT_THAT(ReadCsv("name VARCHAR, id BIGINT", keys).substr(0, 500), Not(HasSubstr("t.csv"))) << copy;
+    EXPECT_THAT(ReadCsv("name VARCHAR, id BIGINT", keys), HasRowCount(257 * (copy + 1))) << copy;
   }
 }
 
@@ -156,12 +221,13 @@ TEST(CsvTotalsTest, StoresRowsThatOnlyResembleATotal) {
 
         "North,a,149.97\nNorth,b,49.99\nNorth,c,49.99\nNorth,d,49.99\n",
         "North,a,7.13\nNorth,b,-7.13\nNorth,c,2.57\nNorth,,2.57\nNorth,e,-5.14\n"})
-    EXPECT_THAT(ReadCsv(kColumns, fmt::format("{}{}{}", kHeader, first_rows, rows)), Not(HasSubstr("t.csv")))
+    EXPECT_THAT(ReadCsv(kColumns, fmt::format("{}{}{}", kHeader, first_rows, rows)),
+                HasRowCount(CountLines(first_rows) + 10))
         << first_rows;
   std::string content = "id,name,year\n";
   for (int id = 1; id <= 20; ++id)
     content += fmt::format("{},{},2026\n", id, id == 3 ? "Total Energies" : "a");
-  EXPECT_THAT(ReadCsv("id INTEGER, name VARCHAR, year INTEGER", content), Not(HasSubstr("t.csv")));
+  EXPECT_THAT(ReadCsv("id INTEGER, name VARCHAR, year INTEGER", content), HasRowCount(20));
 }
 
 // A tenth of the rows have an empty field, and in every tenth file a tenth also have a word such as Total.

@@ -32,7 +32,8 @@ def case_saved_format(federation: Federation) -> None:
     check_condition(is_refusal(result, "line 4") and not is_saved, "a refusal, and no format file", result)
     add_declared(federation, file_name, "--footer-lines 1", *options)
     for arguments in (["t", file_name], ["--all", "night"]):
-        check_success(federation.add_snapshot("b", *arguments), "`snapshot add` without an option")
+        result = federation.add_snapshot("b", *arguments)
+        check_condition(": 2 rows" in result.stdout, "2 rows without an option", result)
     check_rows(federation.run_approved_sql(SQL, ["b"]), [["2", "3"]])
     result = federation.add_snapshot("b", "t", file_name, "--footer-lines", 0)
     check_condition(is_refusal(result, "line 4"), "an option to override the saved format", result)

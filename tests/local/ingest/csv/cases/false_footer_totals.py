@@ -1,16 +1,16 @@
 """Data rows near the end of a CSV file load, with a declaration if they have the sum of the others."""
 
 from declared_formats import add_declared
-from support import Federation, check_condition, check_success
+from support import Federation, check_condition
 
 TABLES = '[tables.t]\nowners = ["b"]\n'
 
 
 def check_accepted(federation: Federation, columns: str, content: str) -> None:
     federation.start_nodes(f"CREATE TABLE t ({columns});", TABLES)
-    check_success(
-        federation.add_snapshot("b", "t", federation.write_file("t.csv", content)), "`snapshot add`"
-    )
+    result = federation.add_snapshot("b", "t", federation.write_file("t.csv", content))
+    row_count = len(content.splitlines()) - 1
+    check_condition(f": {row_count} rows" in result.stdout.replace(",", ""), f"{row_count} rows", result)
 
 
 def check_ledger(federation: Federation, posting: str) -> None:

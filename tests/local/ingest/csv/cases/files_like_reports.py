@@ -2,7 +2,7 @@
 
 import random
 
-from support import Federation, check_condition, check_success
+from support import Federation, check_condition
 
 TABLES = '[tables.t]\nowners = ["b"]\n'
 SCHEMA = "CREATE TABLE t (name VARCHAR, amount DECIMAL(14,2));"
@@ -14,17 +14,15 @@ def format_rows(amounts: list[int]) -> str:
     return "".join(f"K{index},{cents / 100:.2f}\n" for index, cents in enumerate(amounts))
 
 
-def check_files_stored(federation: Federation, contents: dict[str, str], controls: dict[str, str]) -> None:
+def check_files_stored(
+    federation: Federation, contents: dict[str, str], controls: dict[str, str], row_count: int
+) -> None:
     federation.start_nodes(SCHEMA, TABLES)
-    for name, content in controls.items():
-        path = federation.write_file(f"control_{name}.csv", content)
-        check_success(federation.add_snapshot("b", "t", path), f"the control {name}")
-    refusals = {}
-    for name, content in contents.items():
-        result = federation.add_snapshot("b", "t", federation.write_file(f"{name}.csv", content))
-        if result.exit_code != 0:
-            refusals[name] = result.output[:100]
-    check_condition(not refusals, "each file to be stored", refusals)
+    for prefix, files in [("control_", controls), ("", contents)]:
+        for name, content in files.items():
+            result = federation.add_snapshot("b", "t", federation.write_file(f"{prefix}{name}.csv", content))
+            is_complete = f": {row_count} rows" in result.stdout.replace(",", "")
+            check_condition(is_complete, f"{row_count} rows of {prefix}{name}.csv", result)
 
 
 def case_journal_with_paired_amounts(federation: Federation) -> None:
@@ -37,7 +35,7 @@ def case_journal_with_paired_amounts(federation: Federation) -> None:
         contents[f"journal{seed}"] = HEADER + format_rows(postings)
         generator.shuffle(postings)
         controls[f"journal{seed}"] = HEADER + format_rows(postings)
-    check_files_stored(federation, contents, controls)
+    check_files_stored(federation, contents, controls, 100000)
 
 
 def case_statement_title_with_units(federation: Federation) -> None:
@@ -48,7 +46,7 @@ def case_statement_title_with_units(federation: Federation) -> None:
     )
     body = HEADER + format_rows(AMOUNTS)
     check_files_stored(
-        federation, {"statement": title + body}, {"statement": title.replace(",1234", ",DE1234") + body}
+        federation, {"statement": title + body}, {"statement": title.replace(",1234", ",DE1234") + body}, 12
     )
 
 
@@ -59,4 +57,4 @@ def case_quoted_item_lists(federation: Federation) -> None:
         items = "".join(f"Part {index}, {index + 1}\n" for index in range(item_count))
         return HEADER + 3 * f'"Basket\n{items}He said ""ok""",12.37\n' + format_rows(AMOUNTS)
 
-    check_files_stored(federation, {"lists": format_file(5)}, {"lists": format_file(3)})
+    check_files_stored(federation, {"lists": format_file(5)}, {"lists": format_file(3)}, 15)

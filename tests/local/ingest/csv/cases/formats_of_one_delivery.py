@@ -1,8 +1,12 @@
 """The files of one delivery share their spellings, and each declaration applies only to its own files."""
 
-from support import Federation, check_condition, check_success, is_refusal
+from support import CommandResult, Federation, check_condition, is_refusal
 
 TABLES = '[tables.t]\nowners = ["b"]\n'
+
+
+def check_two_rows(result: CommandResult) -> None:
+    check_condition(result.exit_code == 0 and ": 2 rows" in result.stdout, "2 rows", result)
 
 
 def add_parts(federation: Federation, *rows: str, options: tuple[str, ...] = ()):
@@ -24,9 +28,9 @@ def case_parts_with_other_spellings(federation: Federation) -> None:
     ]:
         result = add_parts(federation, first_row, second_row)
         check_condition(is_refusal(result, cause), f"a refusal with {cause!r}", result)
-    check_success(add_parts(federation, "1.500\t2026-12-31\tx", "7.5\t31.12.2026\tx"), "`snapshot add`")
+    check_two_rows(add_parts(federation, "1.500\t2026-12-31\tx", "7.5\t31.12.2026\tx"))
     result = add_parts(federation, "2.340,75\t\tx", "1.500\t\tx", options=("--decimal-separator", ","))
-    check_success(result, "`snapshot add` with the declaration")
+    check_two_rows(result)
 
 
 def case_directories_with_other_formats(federation: Federation) -> None:
@@ -39,7 +43,7 @@ def case_directories_with_other_formats(federation: Federation) -> None:
     for name in ["ohio", "undeclared"]:
         result = federation.add_snapshot("b", "--all", "paris", name)
         check_condition(is_refusal(result, "declare different formats"), "a refusal", result)
-    check_success(federation.add_snapshot("b", "--all", "paris", "lyon"), "`snapshot add --all`")
+    check_two_rows(federation.add_snapshot("b", "--all", "paris", "lyon"))
 
 
 def case_file_beside_table_directory(federation: Federation) -> None:

@@ -18,5 +18,5 @@ def case_titles_with_column_names(federation: Federation) -> None:
     results = [
         federation.add_snapshot("b", table, federation.write_file("t.csv", text)) for table, text in FILES
     ]
-    failures = [str(result) for result in results if result.exit_code]
-    check_condition(not failures, "each title to be skipped", failures)
+    failures = [str(result) for result in results if ": 1 row" not in result.stdout]
+    check_condition(not failures, "one row below each title", failures)

@@ -1,0 +1,158 @@
+#include "local/ingest/csv/csv_title.h"
+
+#include <algorithm>
+#include <optional>
+#include <set>
+
+#include "local/ingest/csv/csv_columns.h"
+#include "local/ingest/csv/csv_text.h"
+
+namespace tercet {
+namespace {
+
+// A line such as `Opening balance,1200.50` is a property of the export if its key has only these words.
+constexpr std::string_view kKeyWords =
+    " account accounting am as at author balance bank bic bis branch business by closing code company "
+    "count created currency cutoff date datum department description end endsaldo anfangssaldo entity "
+    "erstellt export exported extract file filter from generated holder iban id institution konto "
+    "kontoinhaber kontonummer kontostand name no number of on opening page period prepared printed "
+    "records reference report reporting rows run saldo scope sorted source stand start statement status "
+    "stichtag system time title to type unit user version von währung year zeitraum ";
+
+size_t CountFilledFields(const CsvRecord& record) {
+  return record.fields.size() - std::ranges::count_if(record.fields, IsBlankField);
+}
+
+// Whether `text` is the first value of a comment or of a property. It ends at any separator, so that a
+// decimal comma after a key does not count as one.
+bool IsTitleKey(std::string_view text) {
+  text = TrimSpaces(text.substr(0, text.find_first_of(",;\t|")));
+  if (text.starts_with("# ") || text.ends_with(':') || text.find(": ") != std::string_view::npos) return true;
+  const std::string name = NormalizeName(text);
+  for (std::string_view rest = name; !rest.empty();) {
+    const std::string_view word = rest.substr(0, rest.find_first_of("_-."));
+    if (!word.empty() && kKeyWords.find(" " + std::string(word) + " ") == std::string_view::npos)
+      return false;
+    rest.remove_prefix(std::min(rest.size(), word.size() + 1));
+  }
+  return name.find_first_not_of("_-.") != std::string::npos;
+}
+
+bool IsNumberOrDate(std::string_view text) {
+  return text.find_first_not_of("0123456789.,-/") == std::string_view::npos &&
+         text.find_first_of("0123456789") != std::string_view::npos;
+}
+
+class TitleChecker {
+ public:
+  TitleChecker(const TableDefinition& table, const SourceFile& file, const CsvHeader& header,
+               std::span<const CsvExcerpt> lines)
+      : table_(table), format_(file.csv_format), layout_(file.csv_layout), header_(header), lines_(lines) {}
+
+  void CheckLines() const {
+    // An earlier export may have another separator, even if the header's is declared.
+    std::set<std::string> separators(kUsualSeparators.begin(), kUsualSeparators.end());
+    separators.insert(layout_.dialect.separator);
+    size_t table_index = lines_.size();
+    for (const std::string& separator : separators) {
+      for (size_t index = 0; index < lines_.size(); ++index) {
+        if (IsEarlierHeader(index, separator))
+          FailLine(index, " starts the first of two parts with different headers, unless it is a title");
+      }
+      table_index = std::min(table_index, FindTable(separator));
+    }
+    if (table_index < lines_.size())
+      FailLine(table_index,
+               " starts a table above the header; add it as a file of its own, unless it is a title");
+    for (const std::string& separator : separators) CheckRows(separator);
+  }
+
+ private:
+  void CheckRows(const std::string& separator) const {
+    const CsvColumns columns(table_, format_, layout_);
+    for (size_t index = 0; index < lines_.size(); ++index) {
+      std::string text;  // a record may have several lines
+      for (const CsvExcerpt& line : lines_.subspan(index)) text.append(line.text).push_back('\n');
+      const CsvRecord record = ParseFields(text, separator);
+      if (CountFilledFields(record) == 0) continue;
+      const auto [valid_count, invalid_count] = columns.CountValues(record.fields);
+      const bool has_only_valid_values = valid_count > 0 && invalid_count == 0;
+      const bool is_short = record.fields.size() < layout_.field_count;
+      const bool may_be_row = separator == layout_.dialect.separator
+                                  ? valid_count >= invalid_count + (is_short ? 2 : 0) ||
+                                        (has_only_valid_values && CountFilledFields(record) >= 3)
+                                  : has_only_valid_values && columns.MayBeRow(record.fields) &&
+                                        record.fields.size() > 1 &&
+                                        record.text.find(separator + " ") == std::string_view::npos;
+      if (may_be_row)
+        FailLine(index, " looks like a row, but is above the header; move it, unless it is a title");
+    }
+  }
+
+  // A title consists of lines with one value, and either one line with several, or any number of comments and
+  // properties with distinct keys. An export has a header and a row, and so has another form. Returns the
+  // index of its first line, or the number of lines.
+  size_t FindTable(const std::string& separator) const {
+    std::optional<size_t> first_index;  // of the lines with several values
+    bool has_unknown_key = false;
+    std::set<std::string> keys;
+    for (size_t index = 0; index < lines_.size(); ++index) {
+      if (index > 0 && IsNumberOrDate(lines_[index - 1].text) && IsNumberOrDate(lines_[index].text))
+        return first_index.value_or(index - 1);
+      const CsvRecord record = ParseFields(lines_[index].text, separator);
+      const size_t value_count = CountFilledFields(record);
+      if (value_count == 0 || record.fields.size() == 1) continue;
+      if (has_unknown_key) return *first_index;
+      if (value_count == 1) continue;
+      const std::string_view key = std::ranges::find_if_not(record.fields, IsBlankField)->text;
+      has_unknown_key = !IsTitleKey(key) || !keys.emplace(key).second;
+      if (has_unknown_key && first_index) return *first_index;
+      first_index = first_index.value_or(index);
+    }
+    return lines_.size();
+  }
+
+  // Quotes that are malformed also under the header's separator count as ordinary characters.
+  CsvRecord ParseFields(std::string_view text, const std::string& separator) const {
+    CsvRecord record = TryParseRecord({separator, layout_.dialect.quote, layout_.dialect.escape}, text);
+    if (!record.fields.empty() || !TryParseRecord(layout_.dialect, text).fields.empty()) return record;
+    return TryParseRecord({.separator = separator, .quote = '\0'}, text);
+  }
+
+  // Whether two or half of the fields of the line `index` are the header's, and a later line fits them.
+  bool IsEarlierHeader(size_t index, const std::string& separator) const {
+    const std::vector<std::string> names = NormalizeNames(ParseFields(lines_[index].text, separator));
+    const CsvLayout layout{.field_count = names.size(), .column_fields = MatchColumns(table_, names)};
+    const size_t match_count = std::ranges::count_if(names, [&](const std::string& name) {
+      return !name.empty() && std::ranges::count(header_.field_names, name) > 0;
+    });
+    if (match_count == 0 || (match_count == 1 && 2 + std::ranges::count(names, "") < std::ssize(names)))
+      return false;
+    const CsvColumns columns(table_, format_, layout);
+    return std::ranges::any_of(lines_.subspan(index + 1), [&](const CsvExcerpt& line) {
+      const CsvRecord row = ParseFields(line.text, separator);
+      if (match_count == 1) return CountFilledFields(row) > 0 && columns.MayBeRow(row.fields);
+      return CountFilledFields(row) > 0 && row.fields.size() >= names.size();
+    });
+  }
+
+  [[noreturn]] void FailLine(size_t index, const std::string& cause) const {
+    const CsvSettings title = {{"title-lines", std::to_string(lines_.back().line_number)}};
+    throw CsvError(lines_[index].line_number, cause, {{"the lines above the header are a title", title}});
+  }
+
+  const TableDefinition& table_;
+  const CsvFormat& format_;
+  const CsvLayout& layout_;
+  const CsvHeader& header_;
+  std::span<const CsvExcerpt> lines_;
+};
+
+}  // namespace
+
+void CheckTitle(const TableDefinition& table, const SourceFile& file, const CsvHeader& header,
+                std::span<const CsvExcerpt> lines) {
+  TitleChecker(table, file, header, lines).CheckLines();
+}
+
+}  // namespace tercet
