@@ -5,6 +5,7 @@
 #include <iostream>
 #include <map>
 #include <ranges>
+#include <set>
 #include <utility>
 
 #include "cli/commands.h"
@@ -37,33 +38,40 @@ bool HasQueryInState(const BatchStatus& batch, QueryState state) {
   return std::ranges::count(batch.queries, state, &QueryStatus::state) > 0;
 }
 
-// Of `batches`, which are in the log's order: those before the `kept_count` newest with an answer. A batch
-// also stays if it has the last answer of a query that one of those newest has run without an answer.
-std::vector<BatchStatus> RemoveNewestBatches(const std::vector<BatchStatus>& batches, size_t kept_count) {
-  std::vector<BatchStatus> old_batches;
-  std::map<std::string, bool> has_answer;  // by the name of each query of the kept batches
+// The recipient gets no row of a feedback report.
+bool HasAnswer(const BatchStatus& batch) {
+  return std::ranges::any_of(batch.queries, [](const QueryStatus& query) {
+    return query.state == QueryState::kReleased && query.feedback_recipients.empty();
+  });
+}
+
+// Of `batches`, which are in the log's order, those that `--keep-last kept_count` keeps: the `kept_count`
+// newest with an answer, as many with feedback, the failures among them, and each batch with the last answer
+// of a query that has been submitted again without one.
+std::set<uint64_t> ListKeptLogIndexes(const std::vector<BatchStatus>& batches, size_t kept_count) {
+  std::set<uint64_t> kept_indexes;
+  if (kept_count == 0) return kept_indexes;
+  size_t answer_count = 0;
+  size_t feedback_count = 0;
+  std::map<std::string, bool> has_later_answer;  // by the name of each query of the later batches
   for (const BatchStatus& batch : std::views::reverse(batches)) {
-    const bool is_newest = kept_count > 0;
-    if (is_newest && HasQueryInState(batch, QueryState::kReleased)) --kept_count;
-    bool is_kept = is_newest;
+    bool is_kept = std::max(answer_count, feedback_count) < kept_count;
+    if (batch.IsFinished() && HasAnswer(batch)) is_kept |= answer_count++ < kept_count;
+    if (batch.IsFinished() && HasReleasedFeedback(batch)) is_kept |= feedback_count++ < kept_count;
     for (const QueryStatus& query : batch.queries) {
-      const bool is_released = query.state == QueryState::kReleased;
-      if (is_newest) {
-        has_answer[query.name] |= is_released;
-      } else if (is_released && has_answer.contains(query.name) &&
-                 !std::exchange(has_answer[query.name], true)) {
-        std::cerr << EscapeControlCharacters(fmt::format(
-                         "warning: batch {} is not purged: it has the last answer of {}; name the batch to "
-                         "purge it",
-                         batch.batch_id, query.name))
-                  << '\n';
-        is_kept = true;
-      }
+      const auto [entry, is_last_run] = has_later_answer.try_emplace(query.name, false);
+      if (query.state != QueryState::kReleased || !batch.IsFinished()) continue;
+      if (std::exchange(entry->second, true) || is_last_run || is_kept) continue;
+      std::cerr << EscapeControlCharacters(fmt::format(
+                       "warning: batch {} is not purged: it has the last answer of {}; name the batch to "
+                       "purge it",
+                       batch.batch_id, query.name))
+                << '\n';
+      is_kept = true;
     }
-    if (!is_kept) old_batches.push_back(batch);
+    if (is_kept) kept_indexes.insert(batch.log_index);
   }
-  std::ranges::reverse(old_batches);
-  return old_batches;
+  return kept_indexes;
 }
 
 std::vector<BatchStatus> SelectOldBatches(Client& client, const PurgeOptions& options) {
@@ -71,10 +79,13 @@ std::vector<BatchStatus> SelectOldBatches(Client& client, const PurgeOptions& op
     throw CLI::RequiredError("batch-ids, --keep-last or --keep-days");
   std::vector<BatchStatus> batches = client.ListBatches();
   std::erase_if(batches, [&](const BatchStatus& batch) {
-    return batch.recipient != client.GetOrganization() || batch.is_purged || !batch.IsFinished() ||
+    return batch.recipient != client.GetOrganization() || batch.is_purged;
+  });
+  const std::set<uint64_t> kept_indexes = ListKeptLogIndexes(batches, options.kept_count.value_or(0));
+  std::erase_if(batches, [&](const BatchStatus& batch) {
+    return kept_indexes.contains(batch.log_index) || !batch.IsFinished() ||
            !(HasQueryInState(batch, QueryState::kReleased) || HasQueryInState(batch, QueryState::kFailed));
   });
-  batches = RemoveNewestBatches(batches, options.kept_count.value_or(0));
   std::erase_if(batches, [&](const BatchStatus& batch) {
     return options.min_age_days && std::chrono::seconds(std::time(nullptr) - batch.unix_time) <
                                        std::chrono::days(*options.min_age_days);

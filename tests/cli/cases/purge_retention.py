@@ -1,0 +1,62 @@
+"""`purge --keep-last` keeps the last answer of a report whose later batches have none."""
+
+from feedback_support import TOTAL_ROWS, TOTAL_SQL, approve_report, release_feedback, start_register
+from support import Federation, check_condition, check_rows, check_success, is_refusal
+
+
+def check_purge(federation: Federation, expected_ids: list[str], *options: str) -> None:
+    result = check_success(federation.run_command("purge", "--keep-last=1", *options), "`purge`")
+    check_condition(result.stdout.split()[2::3] == expected_ids, f"the purge of {expected_ids}", result)
+
+
+def run_report(federation: Federation, name: str, number: int) -> None:
+    check_success(federation.run_query(f"{name}.sql", f"--batch-id={name}-{number}"), f"`run` of {name}")
+
+
+def check_total(federation: Federation, batch_id: str) -> None:
+    check_rows(federation.run_command("fetch", batch_id, "total", "--format=csv"), TOTAL_ROWS)
+
+
+def case_batches_without_answer(federation: Federation) -> None:
+    """The report's next batch is refused, unfinished or cancelled, and other reports follow it."""
+    start_register(federation)
+    with federation.use_default_terms():
+        approve_report(federation, "total", TOTAL_SQL)
+        approve_report(federation, "count", "SELECT count(*) FROM loans")
+        approve_report(federation, "own", "SELECT 1", owners="")
+    run_report(federation, "total", 1)
+    run_report(federation, "total", 2)
+    check_success(federation.run_command("revoke", "total.sql", organization="b"), "`revoke`")
+    result = federation.run_query("total.sql", "--batch-id=refused")
+    check_condition(is_refusal(result, "not approved"), "a refusal", result)
+    run_report(federation, "count", 1)
+    check_purge(federation, ["total-1"])
+    run_report(federation, "count", 2)
+    check_purge(federation, ["count-1"])
+    check_total(federation, "total-2")
+
+    federation.approve_query("total.sql", "b")
+    run_report(federation, "total", 3)
+    check_purge(federation, ["total-2", "count-2"])
+    federation.control_nodes("kill", "d")
+    check_success(federation.run_command("submit", "total.sql", "--batch-id=stalled"), "`submit`")
+    run_report(federation, "own", 1)
+    check_purge(federation, [])
+    check_success(federation.run_command("cancel", "stalled"), "`cancel`")
+    check_purge(federation, [])
+    check_total(federation, "total-3")
+
+
+def case_feedback_batches_count_separately(federation: Federation) -> None:
+    """A batch of only a feedback report has no answer for its recipient."""
+    start_register(federation)
+    approve_report(federation, "total", TOTAL_SQL)
+    release_feedback(federation, "feedback-1", "feedback-2")
+    check_purge(federation, ["feedback-1"], "--include-feedback")
+    run_report(federation, "total", 1)
+    run_report(federation, "total", 2)
+    check_purge(federation, ["total-1"], "--include-feedback")
+    release_feedback(federation, "feedback-3")
+    check_purge(federation, [])
+    check_purge(federation, ["feedback-2"], "--include-feedback")
+    check_total(federation, "total-2")
