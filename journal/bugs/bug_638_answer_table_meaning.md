@@ -1,7 +1,9 @@
-# Bug 638: queries on answer tables get DuckDB's wrong answers
+# Bug 638: queries on answer tables got DuckDB's wrong answers
 
 - **Found by** an independent test of the clients, by a model.
-- **Symptom.** `GROUP BY ALL` with `HAVING` splits groups, and row values are refused.
-- **Cause.** The text goes to DuckDB without the importer, and is checked by a list of its own.
-- **Open.** No fix has been tried. Importing the query and running the printed plan would give it a report's meaning, but must keep `now()`, lazy conversion errors and answers of 256 MiB.
-- **Test.** `answer_table_meaning.group_by_all_with_having`, `answer_table_meaning.row_values`, expected to fail.
+- **Symptom.** `GROUP BY ALL` with `HAVING` split groups, and row values were refused.
+- **Cause.** The text went to DuckDB without the importer, and was checked by a list of its own.
+- **Fix.** `CompileAnswerQuery` imports the statement as a report on private tables of one owner, applies the two passes that define results (equal choices among ties, exact sums), and prints the plan. That runs on the same views as before, so conversion errors stay lazy. The list of functions is gone.
+- **Rejected.** Public tables need the rows or exact statistics at compile time. Running a refused statement in DuckDB directly would need a second list of the corrected forms.
+- **Test.** `answer_table_meaning.group_by_all_with_having`, `row_values` and `equal_to_reports`.
+- **Cost.** The forms that reports refuse are refused here too, such as `unnest` of a column or `string_agg` as a window function. A recursion that reads an answer table has at most 32 steps. Each child process creates a second database.

@@ -23,11 +23,15 @@ constexpr uint64_t kMemoryLimitBytes = uint64_t{2} << 30;
 // The rows times the columns of a result of EvaluatePlan.
 constexpr uint64_t kMaxPlanValueCount = 2'000'000;
 
+DuckDbConnection CreateEmptyDatabase() {
+  // One thread makes row order and floating-point sums the same at every organization.
+  return DuckDbConnection{DuckDbDatabase(
+      {.thread_count = 1, .memory_limit_bytes = kMemoryLimitBytes, .optimizers = ListAllowedOptimizers()})};
+}
+
 // Private and large public tables exist, so that queries bind, but are empty.
 DuckDbConnection CreateDatabase(const Catalog& catalog) {
-  // One thread makes row order and floating-point sums the same at every organization.
-  DuckDbConnection connection{DuckDbDatabase(
-      {.thread_count = 1, .memory_limit_bytes = kMemoryLimitBytes, .optimizers = ListAllowedOptimizers()})};
+  DuckDbConnection connection = CreateEmptyDatabase();
   for (const auto& [name, table] : catalog.federation.tables) {
     if (name != GetSchemaTableName(name)) continue;
     const RowSet columns = MakeEmptyRowSet(table);
@@ -97,6 +101,10 @@ struct PublicDatabase::State {
 PublicDatabase::PublicDatabase(const Catalog& catalog) : state_(new State{CreateDatabase(catalog)}) {
   for (const auto& [table, statistics] : catalog.public_statistics) state_->large_tables.insert(table);
   for (const auto& [table, rows] : catalog.public_rows) state_->loaded_tables.insert(table);
+}
+
+PublicDatabase::PublicDatabase(const std::string& definitions) : state_(new State{CreateEmptyDatabase()}) {
+  state_->connection.Execute(definitions);
 }
 
 PublicDatabase::~PublicDatabase() = default;

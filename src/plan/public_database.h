@@ -18,6 +18,8 @@ bool ReadsLargePublicTable(const PlanPtr& plan, const Catalog& catalog);
 class PublicDatabase {
  public:
   explicit PublicDatabase(const Catalog& catalog);
+  // For a catalog without public tables. `definitions` are the statements that create its tables.
+  explicit PublicDatabase(const std::string& definitions);
   ~PublicDatabase();
 
   // DuckDB's syntax tree of `sql`, as JSON text. Like SerializePlan, it reports errors inside the JSON.

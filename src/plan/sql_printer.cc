@@ -250,6 +250,9 @@ class WindowCallPrinter {
 
   std::string PrintWindowCall(const WindowCall& window_call) {
     const auto& [call, frame] = window_call;
+    // DuckDB 1.5.1 subtracts the frame's bounds, also if it starts after its end.
+    if (call.function == Function::kCountStar && frame.start && frame.end && *frame.start > *frame.end)
+      return "0";
     if (IsWideSum(call)) return PrintWideWindowSum(call, frame);
     const std::string clause = PrintClause(partitions_, window_.order, frame);
     const bool covers_partition = !frame.excludes_current_row &&

@@ -190,7 +190,10 @@ def test_organizations_neither_read_nor_replace_each_others_answers(banks, url):
         ("SELECT * FROM answers.total, '{path}'", "only tables that it names"),
         ("SELECT * FROM answers.total, read_csv('{path}')", "function read_csv is not supported"),
         ("SELECT * FROM answers.total, query('SELECT 1')", "function query is not supported"),
-        ("SELECT current_setting('threads') FROM answers.total", "function current_setting is not supported"),
+        (
+            "SELECT current_setting('threads') FROM answers.total",
+            "function current_setting, .* is not supported",
+        ),
         ("COPY answers.total TO '{path}'", "other than SELECT"),
         ("DELETE FROM answers.total", "other than SELECT"),
     ],

@@ -6,7 +6,9 @@
 
 #include "common/ascii.h"
 #include "compiler/import/statement_check.h"
+#include "plan/expression_traits.h"
 #include "server/api/api_json.h"
+#include "server/postgres/answer_tables/answer_compiler.h"
 #include "server/postgres/answer_tables/answer_syntax.h"
 #include "server/postgres/error.h"
 #include "server/sql/sql_tokens.h"
@@ -42,45 +44,24 @@ json ParseSelect(DuckDbConnection& connection, const std::string& sql) {
   return importer::ParseSerializerOutput(QueryText(connection, "json_serialize_sql", sql), sql);
 }
 
-// DuckDB parses two keywords as column names, which would hide a date filter. They become function calls.
 AnswerQuery DecodeQuery(const json& request) {
   auto query = request.get<AnswerQuery>();
-  std::string sql;
-  SqlToken previous;
-  for (const SqlToken& token : TokenizeSql(query.sql)) {
-    std::string_view text = token.text;
-    if (!previous.Matches(".") && !previous.Matches("as")) {
-      if (token.Matches("current_date")) text = "today()";
-      if (token.Matches("current_timestamp")) text = "now()";
-    }
-    sql.append(token.separator).append(text);
-    previous = token;
-  }
-  query.sql = std::move(sql);
+  query.sql = ReplaceTimeKeywords(query.sql);
   return query;
 }
 
-// Throws unless `query` passes CheckAnswerStatement.
-DuckDbConnection CreateDatabase(const AnswerQuery& query, const std::vector<LoadedAnswers>& answers) {
-  DuckDbConnection connection(
+DuckDbConnection CreateDatabase() {
+  return DuckDbConnection(
       DuckDbDatabase({.memory_limit_bytes = kMemoryLimitBytes, .optimizers = ListAllowedOptimizers()}));
-  // The plan and the execution must agree on the time.
-  connection.Execute(
-      fmt::format("CREATE MACRO now() AS make_timestamp({}); CREATE MACRO today() AS now()::DATE",
-                  query.unix_time * kMicrosecondsPerSecond));
-  for (size_t index = 0; index < query.reports.size(); ++index)
-    CreateAnswerTable(connection, query.reports[index], answers.at(index));
-  connection.Execute("SET lock_configuration = true");
+}
+
+// `connection` has only DuckDB's own views.
+CompiledAnswerQuery CheckAndCompileQuery(DuckDbConnection& connection, const AnswerQuery& query) {
   std::set<std::string> hidden_tables;
-  for (const SqlRow& row :
-       connection
-           .QueryRows(fmt::format("SELECT table_name FROM duckdb_tables() UNION ALL "
-                                  "SELECT view_name FROM duckdb_views() WHERE schema_name <> '{}'",
-                                  kAnswerSchema))
-           .rows)
+  for (const SqlRow& row : connection.QueryRows("SELECT view_name FROM duckdb_views()").rows)
     hidden_tables.insert(std::get<std::string>(row[0]));
   CheckAnswerStatement(ParseSelect(connection, query.sql), hidden_tables);
-  return connection;
+  return CompileAnswerQuery(MakeAnswerSchema(query.reports), query.sql, query.unix_time);
 }
 
 // A statement that selects from the table `dates` the answers that pass `filters`.
@@ -117,13 +98,9 @@ json ListRequestedNames(const json& sql) {
 
 json PlanRequestedQuery(const json& request) {
   const AnswerQuery query = DecodeQuery(request);
-  DuckDbConnection connection = CreateDatabase(query, std::vector<LoadedAnswers>(query.reports.size()));
-  AnswerQueryPlan plan;
-  for (const SqlRow& column :
-       connection.QueryRows(fmt::format("DESCRIBE FROM query({})", QuoteString(query.sql))).rows) {
-    plan.columns.column_names.push_back(std::get<std::string>(column[0]));
-    plan.columns.column_types.push_back(ParseType(std::get<std::string>(column[1])));
-  }
+  DuckDbConnection connection = CreateDatabase();
+  AnswerQueryPlan plan{.columns = CheckAndCompileQuery(connection, query).columns};
+  connection.Execute(FormatTimeMacros(query.unix_time));
   const std::vector<AnswerScan> scans = ListAnswerScans(ParseSelect(connection, query.sql));
   for (const ReleasedReport& report : query.reports)
     plan.answer_indexes.push_back(SelectAnswers(connection, report, scans));
@@ -132,10 +109,13 @@ json PlanRequestedQuery(const json& request) {
 
 json RunRequestedQuery(const json& request) {
   const AnswerQuery query = DecodeQuery(request.at("query"));
-  DuckDbConnection connection = CreateDatabase(query, request.at("answers"));
-  const std::string select = fmt::format("FROM query({})", QuoteString(query.sql));
-  const size_t max_row_count = kMaxResultValueCount / connection.QueryRows("DESCRIBE " + select).rows.size();
-  RowSet rows = connection.QueryRows(fmt::format("{} LIMIT {}", select, max_row_count + 1));
+  DuckDbConnection connection = CreateDatabase();
+  const CompiledAnswerQuery compiled = CheckAndCompileQuery(connection, query);
+  for (size_t index = 0; index < query.reports.size(); ++index)
+    CreateAnswerTable(connection, query.reports[index], request.at("answers").at(index));
+  const size_t max_row_count = kMaxResultValueCount / compiled.columns.column_names.size();
+  RowSet rows = connection.QueryRows(fmt::format("FROM ({}) LIMIT {}", compiled.sql, max_row_count + 1));
+  rows.column_names = compiled.columns.column_names;
   size_t byte_count = 0;
   for (const SqlRow& row : rows.rows) {
     for (const SqlValue& value : row)
@@ -161,7 +141,13 @@ json EncodeOutcome(const json& request) {
       throw EnvironmentError(error.what());
     std::string_view code = error.GetKind() == kData ? sqlstate::kDataException : sqlstate::kInvalidStatement;
     if (error.GetKind() == kLimitExceeded) code = sqlstate::kLimitExceeded;
-    const std::string message = error.what();  // the lines after the first quote generated SQL
+    std::string message = error.what();  // the lines after the first quote generated SQL
+    if (message.find(kBoundExceededMessage) != std::string::npos) {
+      message = fmt::format(
+          "a recursive CTE that reads an answer table has more than {} steps; use generate_series "
+          "with constant bounds",
+          kMaxAnswerRecursionDepth);
+    }
     return {{"code", code}, {"message", message.substr(0, message.find('\n'))}};
   }
 }

@@ -7,7 +7,6 @@
 #include <map>
 
 #include "common/ascii.h"
-#include "plan/function.h"
 #include "server/postgres/answer_tables/answer_table.h"
 #include "server/postgres/error.h"
 #include "server/postgres/parameter_syntax.h"
@@ -73,26 +72,6 @@ std::vector<json> ListDateFilters(const json& select, const json& table) {
   return filters;
 }
 
-bool IsAllowedCall(const json& call) {
-  // Besides the functions of reports: DuckDB's macros over them, and the statement's time.
-  static const std::set<std::string> kOtherNames = {"array_to_string", "date_add",    "generate_subscripts",
-                                                    "geomean",         "now",         "nullif",
-                                                    "round_even",      "split_part",  "today",
-                                                    "unnest",          "weighted_avg"};
-  using enum FunctionKind;
-  const std::string name = GetLowerCaseName(call, "function_name");
-  const std::string qualifier = call.value("catalog", "") + call.value("schema", "");
-  return (qualifier.empty() || qualifier == "main") &&
-         (kOtherNames.contains(name) ||
-          std::ranges::any_of(std::array{kScalar, kAggregate, kWindow},
-                              [&](FunctionKind kind) { return FindFunction(kind, name).has_value(); }));
-}
-
-[[noreturn]] void FailUnsupported(const std::string& construct) {
-  throw PostgresError(sqlstate::kFeatureNotSupported,
-                      fmt::format("{} is not supported in a query on answer tables", construct));
-}
-
 }  // namespace
 
 std::vector<AnswerScan> ListAnswerScans(const json& syntax_tree) {
@@ -109,13 +88,6 @@ std::vector<AnswerScan> ListAnswerScans(const json& syntax_tree) {
 }
 
 void CheckAnswerStatement(const json& syntax_tree, const std::set<std::string>& hidden_tables) {
-  if (!ListNodes(syntax_tree, "type", "SHOW_REF").empty()) FailUnsupported("SHOW, DESCRIBE or SUMMARIZE");
-  // The call of a table function is a node of class FUNCTION too.
-  for (const char* node_class : {"FUNCTION", "WINDOW"}) {
-    for (const json* call : ListNodes(syntax_tree, "class", node_class)) {
-      if (!IsAllowedCall(*call)) FailUnsupported("function " + GetLowerCaseName(*call, "function_name"));
-    }
-  }
   std::set<std::string> common_tables;
   for (const char* type : {"SELECT_NODE", "SET_OPERATION_NODE", "RECURSIVE_CTE_NODE"}) {
     for (const json* query : ListNodes(syntax_tree, "type", type)) {

@@ -18,9 +18,8 @@ struct AnswerScan {
 
 std::vector<AnswerScan> ListAnswerScans(const nlohmann::json& syntax_tree);
 
-// Throws PostgresError unless the statement names only answer tables, its own CTEs, and functions whose
-// result depends on nothing but their arguments and the statement's time. `hidden_tables` has the database's
-// other tables and views, in lower case.
+// Throws PostgresError if the statement names other tables than answer tables and its own CTEs.
+// `hidden_tables` has the database's other tables and views, in lower case.
 void CheckAnswerStatement(const nlohmann::json& syntax_tree, const std::set<std::string>& hidden_tables);
 
 }  // namespace tercet::postgres
