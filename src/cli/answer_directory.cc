@@ -102,19 +102,15 @@ void AnswerDirectory::CommitFiles(const std::vector<std::string>& query_names) {
       GetSystemFileSystem().Rename(staging_directory_->GetPath() / file_name, directory_ / file_name);
     GetSystemFileSystem().Sync(directory_);
   }
-  bool has_partial_answer = false;
-  for (const auto& [name, format] : staged_formats_) {
-    has_partial_answer |= IsPartial(*queries_.at(name));
+  for (const auto& [name, format] : staged_formats_)
     fs::remove(directory_ / GetFileName(name, !IsPartial(*queries_.at(name)), format));
-  }
   for (const auto& [name, query] : queries_) {
     if (staged_formats_.contains(name) || std::ranges::count(query_names, name) == 0) continue;
     // A command that has learned neither an answer nor this query's failure changes nothing.
     if (staged_formats_.empty() && !query->error) continue;
     for (const auto& [format, extension] : GetExtensions()) {
       ArchiveFile(GetFileName(name, /*is_partial=*/false, format));
-      if (has_partial_answer || IsPartial(*query))
-        ArchiveFile(GetFileName(name, /*is_partial=*/true, format));
+      ArchiveFile(GetFileName(name, /*is_partial=*/true, format));
     }
   }
 }

@@ -10,11 +10,14 @@
 
 #include "cli/answer_directory.h"
 #include "cli/user/client_options.h"
+#include "common/ascii.h"
 #include "common/error.h"
 #include "common/text_table.h"
+#include "compiler/lineage/feedback_shape.h"
 #include "server/answers/answer_writer.h"
 #include "server/api/api_json.h"
 #include "server/api/request_validation.h"
+#include "server/sql/sql_tokens.h"
 
 namespace tercet {
 namespace {
@@ -149,12 +152,29 @@ const QueryStatus* FindFeedback(const BatchStatus& status, const std::string& na
   return query != status.queries.end() && !query->feedback_recipients.empty() ? &*query : nullptr;
 }
 
+// The feedback reports that were refused before a compilation could find their recipients.
+std::set<std::string> ListUncompiledReports(const BatchStatus& status, const std::vector<QueryText>& texts) {
+  const auto is_recipient_column = [](const SqlToken& token) {
+    return ConvertToLowerCase(token.GetValue()) == kFeedbackColumnName;
+  };
+  std::set<std::string> names;
+  for (size_t index = 0; index < texts.size(); ++index) {
+    const QueryStatus& query = status.queries.at(index);
+    if (query.state == QueryState::kRefused && query.feedback_recipients.empty() &&
+        std::ranges::any_of(TokenizeSql(texts[index].sql), is_recipient_column))
+      names.insert(query.name);
+  }
+  return names;
+}
+
 // `query_names`, or by default the queries that concern `organization`. Throws UserError if it may not fetch
 // them.
 std::vector<std::string> SelectQueries(const std::string& organization, const BatchStatus& status,
+                                       const std::set<std::string>& uncompiled_reports,
                                        std::vector<std::string> query_names) {
   // An absent owner fetches too, which gives the cause and moves the file of an earlier batch away.
   const auto is_owner_of_report = [&](const std::string& name) {
+    if (uncompiled_reports.contains(name)) return true;
     const QueryStatus* feedback = FindFeedback(status, name);
     return feedback != nullptr && (feedback->feedback_recipients.contains(organization) ||
                                    feedback->absent_owners.contains(organization));
@@ -260,13 +280,14 @@ void ValidateAnswerOptions(const AnswerOptions& options, size_t query_count) {
 
 bool WriteBatchAnswers(Client& client, const BatchStatus& status, std::vector<std::string> query_names,
                        const AnswerOptions& options) {
-  query_names = SelectQueries(client.GetOrganization(), status, std::move(query_names));
+  const std::vector<QueryText> texts = client.ListQueryTexts(status.GetExactId());
+  const std::set<std::string> uncompiled_reports = ListUncompiledReports(status, texts);
+  query_names = SelectQueries(client.GetOrganization(), status, uncompiled_reports, std::move(query_names));
   // The files in the output directory may be the only copies.
   if (status.is_purged) throw UserError(fmt::format("the answers of batch {} were purged", status.batch_id));
   const bool is_feedback_released =
       client.GetOrganization() != status.recipient || ReportFeedbackOutcomes(status, query_names);
   ValidateAnswerOptions(options, query_names.size());
-  const std::vector<QueryText> texts = client.ListQueryTexts(status.GetExactId());
   // The ID that the user chose, also if another organization had taken it.
   const bool is_own = status.batch_id.ends_with("@" + client.GetOrganization());
   const std::string batch_name =
@@ -278,6 +299,10 @@ bool WriteBatchAnswers(Client& client, const BatchStatus& status, std::vector<st
   size_t answer_count = 0;
   for (const std::string& name : query_names) {
     try {
+      if (uncompiled_reports.contains(name)) {
+        const auto query = std::ranges::find(status.queries, name, &QueryStatus::name);
+        throw UserError(fmt::format("{} has no answer: {}", name, query->error.value_or("it was refused")));
+      }
       const bool is_feedback = FindFeedback(status, name) != nullptr;
       const std::string provenance = FormatQueryProvenance(status, texts, name);
       if (options.output_directory.empty()) {

@@ -1,0 +1,43 @@
+"""After a night without an answer, no file of an earlier night may pass for that answer."""
+
+import feedback_support as feedback
+import punctual_owners as owners
+from support import Federation, check_condition, check_success
+
+
+def list_files(federation, pattern):
+    return sorted(path.name for path in federation.directory.glob(pattern))
+
+
+def case_partial_file_after_failed_complete_run(federation: Federation) -> None:
+    """Night 1 is partial. In night 2 all owners deliver, and one query fails."""
+    owners.start_owners(federation, "--allow-absent=d")
+    owners.approve_report(federation, "small", "SELECT sum(amount)::SMALLINT FROM loans", "--allow-absent=d")
+    command = ["run", "total.sql", "small.sql", "-o", "out", "--as-of"]
+    check_success(federation.run_command(*command, owners.DATES[0], "--without=d"), "night 1")
+    owners.deliver_table(federation, "loans", owners.OWNERS, date=owners.DATES[1], factor=1000)
+    result = federation.run_command(*command, owners.DATES[1])
+    check_condition(result.exit_code == 1 and "out of range" in result.output, "an overflow", result)
+    names = list_files(federation, "out/*.csv") + list_files(federation, "out/earlier/*")
+    check_condition(names == ["total.csv", "small.partial.csv"], "small.partial.csv in earlier/", names)
+
+
+def case_feedback_refused_before_compilation(federation: Federation) -> None:
+    """An owner's `fetch` reports a feedback report whose argument or text is invalid, and moves its file."""
+    feedback.start_register(federation)
+    template = "-- param $low BIGINT BETWEEN 0 AND 5\n" + feedback.FEEDBACK_SQL + "WHERE borrower >= $low"
+    feedback.approve_report(federation, "second", template)
+    command = ["run", "feedback.sql", "second.sql", "--batch-id"]
+    check_success(federation.run_command(*command, "first", "--param=low=1"), "night 1")
+    for batch_id, sql, low, cause in (
+        ("argument", template, 9, "permitted value"),
+        ("text", template + " AND no_such_column", 1, "no_such_column"),
+    ):
+        options = ["--wait", "-o", batch_id]
+        check_success(federation.run_command("fetch", "first", *options, organization="d"), "`fetch`")
+        federation.write_file("second.sql", sql)
+        federation.run_command(*command, batch_id, f"--param=low={low}")
+        result = federation.run_command("fetch", batch_id, *options, organization="d")
+        check_condition(result.exit_code == 1 and cause in result.stderr, f"exit code 1 and {cause}", result)
+        names = list_files(federation, f"{batch_id}/*.csv")
+        check_condition(names == ["feedback.csv"], "only feedback.csv", names)
