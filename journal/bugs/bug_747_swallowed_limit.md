@@ -1,6 +1,8 @@
-# Bug 747: three callers swallow an isolated call's exceeded limit (open)
+# Bug 747: three callers swallowed an isolated call's exceeded limit
 
-- **Found by** a review of the documents and tests, by a model. It has not been reproduced.
-- **Symptom.** Inferred: a statement goes on without its widening casts, does not match its template, or leaves its tables out of those that a batch waits for.
-- **Cause.** `AddWideningCasts`, `CallComparison` and `ListRequestedTables` catch every `UserError`, and assume that the compilation reports it. That is a separate call with its own limit.
-- **Open.** No fix has been tried. A test needs a statement that exceeds the limit in one of these calls and not in its compilation, on every machine.
+- **Found by** a review of the documents and tests, by a model.
+- **Symptom.** A statement went on without its widening casts and without the check for rounded parameters, did not match its template, or left its tables out of those that a batch waits for.
+- **Cause.** `AddWideningCasts`, `CallComparison` and `ListRequestedTables` caught every `UserError`, and assumed that the compilation reports it. That is a separate call with its own limit.
+- **Fix.** The first two report the exceeded limit. The third must not fail the batch's other queries, so after a timeout it lists every table that the text names.
+- **Test.** `exceeded_limits.search_for_widening_casts` and `listing_of_tables`. The message of `CallComparison` has no test, since its limit is 20 s.
+- **Cost.** A local statement whose parameters need more than 1 s of CPU time to bind gets `57014`.

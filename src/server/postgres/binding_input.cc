@@ -6,8 +6,7 @@
 #include "common/ascii.h"
 #include "server/api/api_json.h"
 #include "server/plans/query_screen.h"
-#include "server/postgres/answer_tables/answer_table.h"
-#include "server/postgres/settings.h"
+#include "server/postgres/answer_tables/answer_compiler.h"
 #include "server/sql/sql_tokens.h"
 
 namespace tercet::postgres {
@@ -30,29 +29,13 @@ BindingInput MakeBindingInput(const Federation& federation, const std::string& s
 }
 
 BindingInput MakeBindingInput(const std::vector<ReleasedReport>& reports, const std::string& sql) {
-  BindingInput input;
-  for (const ReleasedReport& report : reports)
-    input.tables["columns"][report.name] = MakeTableColumns(report);
-  // The binder's database has its tables in the schema kSchemaName.
-  const std::vector<SqlToken> tokens = TokenizeSql(sql);
-  for (size_t index = 0; index < tokens.size(); ++index) {
-    const bool is_schema = index + 1 < tokens.size() && tokens[index + 1].Matches(".") &&
-                           ConvertToLowerCase(tokens[index].GetValue()) == kAnswerSchema;
-    input.sql.append(tokens[index].separator).append(is_schema ? kSchemaName : tokens[index].text);
-  }
-  return input;
+  return {ReplaceTimeKeywords(sql), {{"columns", MakeAnswerSchema(reports)}}};
 }
 
-Catalog DecodeBindingCatalog(const nlohmann::json& tables) {
-  if (tables.contains("policy")) return {ParsePolicyDocument(tables.at("policy").get<PolicyDocument>())};
-  Catalog catalog;
-  for (const auto& [name, columns] : tables.at("columns").get<std::map<std::string, RowSet>>()) {
-    TableDefinition& table = catalog.federation.tables[name];
-    table.name = name;
-    for (size_t index = 0; index < columns.column_names.size(); ++index)
-      table.columns.push_back({columns.column_names[index], columns.column_types[index]});
-  }
-  return catalog;
+PublicDatabase CreateBindingDatabase(const nlohmann::json& tables) {
+  if (tables.contains("policy"))
+    return PublicDatabase(Catalog{ParsePolicyDocument(tables.at("policy").get<PolicyDocument>())});
+  return PublicDatabase(FormatAnswerDefinitions(tables.at("columns"), /*unix_time=*/0));
 }
 
 }  // namespace tercet::postgres

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "plan/public_database.h"
 #include "server/api/released_report.h"
 #include "server/isolation/isolated_call.h"
 
@@ -13,7 +14,7 @@ namespace tercet::postgres {
 
 struct BindingInput {
   std::string sql;
-  nlohmann::json tables;  // for DecodeBindingCatalog
+  nlohmann::json tables;  // for CreateBindingDatabase
   bool is_local = false;  // `sql` names none of `tables`
 
   // For a child process that binds `sql` with several choices of literals.
@@ -26,6 +27,6 @@ bool NamesFederationTable(const Federation& federation, const std::string& sql);
 BindingInput MakeBindingInput(const Federation& federation, const std::string& sql);
 // For a statement on the answer tables of `reports`.
 BindingInput MakeBindingInput(const std::vector<ReleasedReport>& reports, const std::string& sql);
-Catalog DecodeBindingCatalog(const nlohmann::json& tables);
+PublicDatabase CreateBindingDatabase(const nlohmann::json& tables);
 
 }  // namespace tercet::postgres

@@ -7,10 +7,9 @@
 
 #include "plan/public_database.h"
 #include "server/postgres/error.h"
-#include "server/postgres/parameter_syntax.h"
 #include "server/postgres/parameters.h"
+#include "server/sql/parameter_rounding.h"
 #include "server/sql/template_meaning.h"
-#include "server/sql/template_parser.h"
 
 namespace tercet::postgres {
 namespace {
@@ -31,26 +30,6 @@ std::vector<std::string> ListCastTypes(TypeOid declared_type, const std::string&
   if (point_offset == std::string::npos) return {"HUGEINT", "BIGINT"};
   if (literal.find_last_not_of(')') - literal.find_first_not_of("(-") >= kMinWidePrecision) return {};
   return {fmt::format("DECIMAL({},{})", kMinWidePrecision, literal.find_last_not_of(')') - point_offset)};
-}
-
-// Without its sign, parentheses and cast.
-std::string GetMagnitude(const std::string& literal) {
-  const size_t begin = std::min(literal.find_first_not_of("(-"), literal.size());
-  return literal.substr(begin, literal.find_first_of("):", begin) - begin);
-}
-
-bool HasFraction(const std::string& literal) {
-  const std::string magnitude = GetMagnitude(literal);
-  return magnitude.find_first_not_of("0123456789.") == std::string::npos &&
-         CountFractionDigits(magnitude) > 0;
-}
-
-// std::nullopt unless `expression` is a DECIMAL.
-std::optional<size_t> FindScale(const json& expression) {
-  const json type =
-      expression.value("return_type", expression.value(json::json_pointer("/value/type"), json()));
-  if (!type.is_object() || type.at("id") != "DECIMAL") return std::nullopt;
-  return type.at("type_info").value("scale", size_t{0});
 }
 
 struct ParameterCast {
@@ -84,25 +63,6 @@ class CastSearch {
     plan_ = std::move(plan);
   }
 
-  // A parameter that the binder rounds, as it does if a common type would exceed 38 digits.
-  std::optional<size_t> FindRoundedParameter() const {
-    const std::string sql = BindParameters(sql_, literals_);
-    for (const json* cast : ListNodes(plan_, "expression_class", "BOUND_CAST")) {
-      const std::optional<size_t> scale = FindScale(*cast);
-      const json* operand = &cast->at("child");
-      if (!scale || FindScale(*operand) <= scale || IsExplicitCast(*cast, sql)) continue;
-      while (operand->at("expression_class") == "BOUND_CAST") operand = &operand->at("child");
-      const size_t location = std::min(operand->value("query_location", sql.size()), sql.size());
-      if (operand->at("expression_class") != "BOUND_CONSTANT") continue;
-      const size_t begin = std::min(sql.find_first_not_of("(-", location), sql.size());
-      const std::string magnitude = sql.substr(begin, sql.find_first_not_of("0123456789.", begin) - begin);
-      const auto literal = std::ranges::find(literals_, magnitude, GetMagnitude);
-      if (literal != literals_.end() && CountFractionDigits(magnitude) > *scale)
-        return literal - literals_.begin();
-    }
-    return std::nullopt;
-  }
-
   const std::vector<std::string>& GetLiterals() const { return literals_; }
 
  private:
@@ -120,7 +80,7 @@ class CastSearch {
 
 // The literals, or the index of a parameter that would be rounded.
 json AddRequestedCasts(const json& request) {
-  PublicDatabase database(DecodeBindingCatalog(request.at("tables")));
+  PublicDatabase database = CreateBindingDatabase(request.at("tables"));
   const auto literals = request.at("literals").get<std::vector<std::string>>();
   const auto cast_types = request.at("cast_types").get<std::vector<std::vector<std::string>>>();
   CastSearch search(database, request.at("sql"), literals);
@@ -131,7 +91,9 @@ json AddRequestedCasts(const json& request) {
         casts.push_back({index, cast_types[index][rank]});
     }
     if (casts.empty()) {
-      const std::optional<size_t> index = search.FindRoundedParameter();
+      const std::optional<size_t> index =
+          FindRoundedParameter(database, search.GetLiterals(),
+                               std::bind_front(BindParameters, request.at("sql").get<std::string>()));
       return index ? json(*index) : json(search.GetLiterals());
     }
     search.TryCasts(casts);
@@ -147,7 +109,8 @@ std::vector<std::string> AddWideningCasts(const BindingInput& input,
                                           const std::vector<std::string>& literals) {
   std::vector<std::vector<std::string>> cast_types;
   std::ranges::transform(declared_types, literals, std::back_inserter(cast_types), ListCastTypes);
-  if (std::ranges::all_of(cast_types, std::ranges::empty) && std::ranges::none_of(literals, HasFraction))
+  if (std::ranges::all_of(cast_types, std::ranges::empty) &&
+      std::ranges::none_of(literals, CountLiteralFractionDigits))
     return literals;
   json response;
   try {
@@ -155,15 +118,19 @@ std::vector<std::string> AddWideningCasts(const BindingInput& input,
         kAddWideningCasts,
         {{"tables", input.tables}, {"sql", input.sql}, {"cast_types", cast_types}, {"literals", literals}},
         input.SelectLimits());
-  } catch (const UserError&) {
-    return literals;  // the compilation of the statement reports it
+  } catch (const IsolatedCallError& error) {
+    throw PostgresError(
+        error.IsTimeout() ? sqlstate::kQueryCanceled : sqlstate::kLimitExceeded,
+        fmt::format("binding the parameters {}; simplify the statement, or write them as literals",
+                    error.what()));
   }
   if (!response.is_number()) return response;
   throw PostgresError(
       sqlstate::kIndeterminateDatatype,
-      fmt::format("parameter ${0} would be rounded to the scale of a DECIMAL of 38 digits; write "
-                  "${0}::FLOAT8, or cast the other operand to a narrower DECIMAL",
-                  response.get<size_t>() + 1));
+      fmt::format(
+          "parameter ${}, or a value computed from it, would be rounded to the type of another operand; "
+          "cast that operand to DOUBLE, TIMESTAMP or a DECIMAL with more decimal digits",
+          response.get<size_t>() + 1));
 }
 
 }  // namespace tercet::postgres

@@ -13,7 +13,8 @@ namespace tercet::postgres {
 extern const IsolatedFunction kAddWideningCasts;
 
 // `literals`, the values of the parameters of `input`, each with a cast if that widens an operation and
-// changes nothing else. Binds `input` in a child process. Throws EnvironmentError.
+// changes nothing else. Binds `input` in a child process. Throws EnvironmentError, or PostgresError if the
+// statement would round a parameter or the child exceeds a limit.
 std::vector<std::string> AddWideningCasts(const BindingInput& input,
                                           const std::vector<TypeOid>& declared_types,
                                           const std::vector<std::string>& literals);

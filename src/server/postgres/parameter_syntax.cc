@@ -71,28 +71,6 @@ std::vector<json*> ListOperands(json& node) {
 
 }  // namespace
 
-std::vector<const json*> ListNodes(const json& tree, const char* key, const char* value) {
-  std::vector<const json*> nodes;
-  for (std::vector<const json*> pending = {&tree}; !pending.empty();) {
-    const json& node = *pending.back();
-    pending.pop_back();
-    if (HasField(node, key, value)) nodes.push_back(&node);
-    for (const json& child : node) {
-      if (child.is_structured()) pending.push_back(&child);
-    }
-  }
-  return nodes;
-}
-
-// An implicit cast has no location, or that of its operand.
-bool IsExplicitCast(const json& cast, const std::string& sql) {
-  const auto location = cast.value("query_location", sql.size());
-  if (location >= sql.size() || location == cast.at("child").value("query_location", sql.size()))
-    return false;
-  const std::string text = ConvertToLowerCase(sql.substr(location, sql.find('(', location) - location));
-  return text.starts_with("::") || text == "cast" || text == "try_cast";
-}
-
 size_t GetParameterIndex(const json& parameter) {
   return std::stoul(parameter.at("identifier").get<std::string>()) - 1;
 }

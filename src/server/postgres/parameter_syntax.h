@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "server/sql/json_tree.h"
+
 namespace tercet::postgres {
 
 // The expressions of which a parameter is a direct operand.
@@ -16,10 +18,6 @@ struct ParameterSyntax {
   std::set<std::string> function_names;  // also of operators that have another operand than parameters
 };
 
-// The objects in the syntax tree or plan `tree` whose `key` is `value`.
-std::vector<const nlohmann::json*> ListNodes(const nlohmann::json& tree, const char* key, const char* value);
-// Whether `sql` has written `cast`, a node of its plan.
-bool IsExplicitCast(const nlohmann::json& cast, const std::string& sql);
 size_t GetParameterIndex(const nlohmann::json& parameter);
 // By the parameter's index.
 std::map<size_t, ParameterSyntax> ListParameterSyntax(const nlohmann::json& syntax_tree);

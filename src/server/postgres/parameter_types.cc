@@ -4,6 +4,9 @@
 
 #include <algorithm>
 #include <charconv>
+#include <cmath>
+#include <limits>
+#include <set>
 #include <span>
 #include <utility>
 
@@ -11,6 +14,7 @@
 #include "server/postgres/error.h"
 #include "server/postgres/parameter_binder.h"
 #include "server/postgres/parameters.h"
+#include "server/sql/parameter_rounding.h"
 #include "server/sql/sql_tokens.h"
 #include "server/sql/template_parser.h"
 
@@ -52,8 +56,12 @@ PostgresError MakeTimeError(size_t index) {
   return MakeCastError(index, "has a time of day, but its context is a date", "TIMESTAMP", "DATE");
 }
 
-// The tokens that `sql` casts to a NUMERIC without a precision, alone or in parentheses.
-std::vector<SqlToken> ListDefaultScaleOperands(const std::string& sql) {
+// Without a precision, these types hold fewer digits in DuckDB than in PostgreSQL.
+const std::set<std::string> kNumericNames = {"numeric", "decimal", "dec"};
+const std::set<std::string> kFloatNames = {"float"};
+
+// The tokens that `sql` casts to one of `type_names` without a precision, alone or in parentheses.
+std::vector<SqlToken> ListCastOperands(const std::string& sql, const std::set<std::string>& type_names) {
   std::vector<SqlToken> tokens = TokenizeSql(sql);
   std::vector<SqlToken> operands;
   const size_t token_count = tokens.size();
@@ -66,27 +74,25 @@ std::vector<SqlToken> ListDefaultScaleOperands(const std::string& sql) {
     if (!cast[0].Matches("as") && !cast[0].Matches(":")) continue;
     const auto type = cast.subspan(cast[0].Matches("as") ? 1 : 2);
     const std::string name = ConvertToLowerCase(type[0].GetValue());
-    if ((name == "numeric" || name == "decimal" || name == "dec") && !type[1].Matches("("))
-      operands.push_back(tokens[index]);
+    if (type_names.contains(name) && !type[1].Matches("(")) operands.push_back(tokens[index]);
   }
   return operands;
 }
 
 // Whether DECIMAL(18,3) rounds the number or the string in `literal`.
 bool ExceedsDefaultScale(std::string_view literal) {
-  constexpr int kDefaultScale = 3;
-  for (const SqlToken& token : TokenizeSql(literal)) {
-    if (token.kind != SqlToken::Kind::kNumber && token.kind != SqlToken::Kind::kString) continue;
-    const std::string text = token.GetValue();
-    const size_t exponent_offset = std::min(text.find_first_of("eE"), text.size());
-    int16_t exponent = 0;
-    if (exponent_offset < text.size()) {
-      const size_t digit_offset = exponent_offset + (text[exponent_offset + 1] == '+' ? 2 : 1);
-      std::from_chars(text.data() + digit_offset, text.data() + text.size(), exponent);
-    }
-    return std::cmp_greater(CountFractionDigits(text.substr(0, exponent_offset)), kDefaultScale + exponent);
-  }
-  return false;
+  constexpr size_t kDefaultScale = 3;
+  return CountLiteralFractionDigits(literal) > kDefaultScale;
+}
+
+// Whether a FLOAT of 32 bits rounds the number or the string in `literal`.
+bool ExceedsFloatPrecision(std::string_view literal) {
+  if (literal.starts_with("DOUBLE ")) literal.remove_prefix(literal.find(' '));
+  literal.remove_prefix(std::min(literal.find_first_not_of("('+ "), literal.size()));
+  double value = 0;
+  std::from_chars(literal.data(), literal.data() + literal.size(), value);
+  return std::isfinite(value) &&
+         (std::abs(value) > std::numeric_limits<float>::max() || static_cast<float>(value) != value);
 }
 
 std::vector<ParameterType> InferInChildProcess(const BindingInput& input,
@@ -111,7 +117,7 @@ std::vector<ParameterType> InferInChildProcess(const BindingInput& input,
 }
 
 json InferRequestedTypes(const json& request) {
-  PublicDatabase database(DecodeBindingCatalog(request.at("tables")));
+  PublicDatabase database = CreateBindingDatabase(request.at("tables"));
   return BindParameterTypes(database, request.at("sql"), request.at("template_types"));
 }
 
@@ -125,19 +131,23 @@ std::vector<ParameterType> InferParameterTypes(const BindingInput& input,
   std::vector<ParameterType> types = std::ranges::any_of(declared_types, IsStringType)
                                          ? InferInChildProcess(input, declared_types, templates)
                                          : std::vector<ParameterType>(declared_types.size());
-  for (const SqlToken& operand : ListDefaultScaleOperands(input.sql)) {
-    if (operand.kind == SqlToken::Kind::kParameter)
-      types[CountParameters(operand.text) - 1].has_default_scale = true;
-  }
   for (size_t index = 0; index < types.size(); ++index) {
     const TypeOid declared_type = declared_types[index];
     if (!IsStringType(declared_type)) {
-      types[index] = {declared_type, /*is_certain=*/true, types[index].has_default_scale};
+      types[index] = {declared_type, /*is_certain=*/true};
     } else if (types[index].oid == kText) {
       types[index].is_certain |= input.is_local || declared_type != kUnspecified;
     } else if (types[index].oid == kUnspecified && (input.is_local || declared_type != kUnspecified)) {
       types[index].oid = kUnknown;  // the binder does not know the listener's catalog tables
     }
+  }
+  for (const SqlToken& operand : ListCastOperands(input.sql, kNumericNames)) {
+    if (operand.kind == SqlToken::Kind::kParameter)
+      types[CountParameters(operand.text) - 1].has_default_scale = true;
+  }
+  for (const SqlToken& operand : ListCastOperands(input.sql, kFloatNames)) {
+    if (operand.kind == SqlToken::Kind::kParameter)
+      types[CountParameters(operand.text) - 1].has_float_cast = true;
   }
   return types;
 }
@@ -168,17 +178,26 @@ std::string FormatTypedParameter(size_t index, const ParameterType& type, bool i
   if (type.has_default_scale && ExceedsDefaultScale(literal))
     throw MakeCastError(index, "would be rounded to 3 decimal digits by a NUMERIC without a scale",
                         "DECIMAL(18,6)", "FLOAT8");
+  if (type.has_float_cast && ExceedsFloatPrecision(literal))
+    throw MakeCastError(index, "would be rounded by FLOAT, which has 32 bits in DuckDB", "FLOAT8", "REAL");
   return literal;
 }
 
 void CheckDefaultScaleLiterals(const std::string& sql) {
-  for (const SqlToken& operand : ListDefaultScaleOperands(sql)) {
+  for (const SqlToken& operand : ListCastOperands(sql, kNumericNames)) {
     if (operand.kind != SqlToken::Kind::kString || !ExceedsDefaultScale(operand.text)) continue;
     throw PostgresError(
         sqlstate::kIndeterminateDatatype,
         fmt::format("{0:.60} would be rounded to 3 decimal digits by a NUMERIC without a scale; write "
                     "{0:.60}::DECIMAL(18,6), or use the driver's extended query mode",
                     operand.text));
+  }
+  for (const SqlToken& operand : ListCastOperands(sql, kFloatNames)) {
+    if (operand.kind != SqlToken::Kind::kString || !ExceedsFloatPrecision(operand.text)) continue;
+    throw PostgresError(sqlstate::kIndeterminateDatatype,
+                        fmt::format("{0:.60} would be rounded by FLOAT, which has 32 bits in DuckDB; write "
+                                    "{0:.60}::FLOAT8 or {0:.60}::REAL",
+                                    operand.text));
   }
 }
 

@@ -19,6 +19,7 @@ struct ParameterType {
   bool is_certain = false;
   bool has_default_scale = false;  // it is cast to NUMERIC, which in DuckDB is DECIMAL(18,3)
   bool is_cast = false;            // the statement casts it to `oid`
+  bool has_float_cast = false;     // it is cast to FLOAT, which in DuckDB has 32 bits
 };
 
 extern const IsolatedFunction kInferParameterTypes;
@@ -34,7 +35,8 @@ std::vector<ParameterType> InferParameterTypes(const BindingInput& input,
 // if `type` is indeterminate, or if it is not certain and would misread a date or a timestamp.
 std::string FormatTypedParameter(size_t index, const ParameterType& type, bool is_binary,
                                  std::string_view value);
-// Throws if `sql` rounds a quoted number by a cast to NUMERIC, as which a driver may write a parameter.
+// Throws if `sql` rounds a quoted number by a cast to NUMERIC or FLOAT, as which a driver may write a
+// parameter.
 void CheckDefaultScaleLiterals(const std::string& sql);
 // The type in which a client should send a value for `type`, so that it need not drop a fraction or a time.
 TypeOid SelectTransferType(const ParameterType& type);

@@ -361,8 +361,13 @@ Session::Portal Session::ReadParameterLiterals(FieldReader& reader, PreparedStat
   }
   BoundStatement bound = BindLiterals(statement, literals);
   if (untyped_literals != literals) {
-    const BoundStatement untyped = BindLiterals(statement, untyped_literals);
-    bound.untyped_texts = {untyped.sql, untyped.uncast_sql};
+    try {
+      const BoundStatement untyped = BindLiterals(statement, untyped_literals);
+      bound.untyped_texts = {untyped.sql, untyped.uncast_sql};
+    } catch (const PostgresError& error) {
+      // A text that rounds one of its strings has another meaning.
+      if (error.GetCode() != sqlstate::kIndeterminateDatatype) throw;
+    }
   }
   return {.bound = std::move(bound), .scale_probe_sql = FormatScaleProbe(statement.sql, types, literals)};
 }

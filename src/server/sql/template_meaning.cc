@@ -1,11 +1,15 @@
 #include "server/sql/template_meaning.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <limits>
+#include <ranges>
 #include <set>
 
 #include "plan/public_database.h"
 #include "server/plans/query_screen.h"
+#include "server/sql/parameter_rounding.h"
 #include "server/sql/template_parser.h"
 
 namespace tercet {
@@ -134,6 +138,24 @@ size_t CountDigits(const json& expression) {
   return std::min(number.find('.'), number.size()) + GetScale(type);
 }
 
+// The operand whose outline stands for that of `expression`, or nullptr. The parser merges a sign with a
+// literal but not with a parameter, and the expansion of a macro may make a literal the operand of
+// `coalesce`.
+const json* FindEquivalentOperand(const json& expression) {
+  if (!expression.contains("children") || expression.at("children").size() != 1) return nullptr;
+  const json& operand = expression.at("children").front();
+  if (expression.at("type") == "OPERATOR_COALESCE") return &operand;
+  const json& type = GetType(expression);
+  if (expression.value("name", json()) != "-" || GetTypeFamily(type) != "exact" ||
+      FindConstantValue(operand).is_null())
+    return nullptr;
+  if (type.at("id") == "DECIMAL") return &operand;
+  const std::optional<BigInt> value = EvaluateInteger(expression);
+  return value && GetTypeRange(ParseType(type.at("id").get<std::string>())).Contains({*value, *value})
+             ? &operand
+             : nullptr;
+}
+
 // A bound plan without the types of its constants and the casts that change no value.
 class PlanOutline {
  public:
@@ -141,7 +163,12 @@ class PlanOutline {
 
   // Whether this plan has the answer of `other` wherever that has one.
   bool CanReplace(const PlanOutline& other) const {
+    // Clients write a date as text, which has the order and the notation of a DATE parameter.
+    const auto can_replace_family = [](const std::string& name, const std::string& other_name) {
+      return name == other_name || (name == "TIMESTAMP" && other_name == "VARCHAR");
+    };
     return HasSameOutline(other) && (!has_constant_overflow_ || other.has_constant_overflow_) &&
+           std::ranges::equal(column_families_, other.column_families_, can_replace_family) &&
            std::ranges::equal(
                result_types_, other.result_types_,
                [](const std::string& name, const std::string& other_name) {
@@ -257,8 +284,13 @@ class PlanOutline {
   }
 
   json MakeOutline(const json& node) {
-    json outline = MakeNodeOutline(node);
-    if (node.contains("expression_class") && node.at("expression_class") != "BOUND_CAST") AddScale(node);
+    if (!node.contains("expression_class")) return MakeNodeOutline(node);
+    if (expression_depth_ == 0) column_families_.push_back(GetTypeFamily(GetType(node)));
+    ++expression_depth_;
+    const json* operand = FindEquivalentOperand(node);
+    json outline = operand != nullptr ? MakeOutline(*operand) : MakeNodeOutline(node);
+    if (operand == nullptr && node.at("expression_class") != "BOUND_CAST") AddScale(node);
+    --expression_depth_;
     return outline;
   }
 
@@ -287,15 +319,51 @@ class PlanOutline {
     return outline;
   }
 
-  std::vector<std::string> result_types_;    // of the functions with an exact result, which can overflow
-  std::vector<size_t> overflow_bit_counts_;  // of the arithmetic, also that among constants
-  std::vector<ValueScale> scales_;           // of all expressions but casts, operands first
+  std::vector<std::string> result_types_;     // of the functions with an exact result, which can overflow
+  std::vector<size_t> overflow_bit_counts_;   // of the arithmetic, also that among constants
+  std::vector<ValueScale> scales_;            // of all expressions but casts, operands first
+  std::vector<std::string> column_families_;  // of the outermost expressions
+  size_t expression_depth_ = 0;
   bool has_constant_overflow_ = false;
   json outline_;
 };
 
+void ReplaceReferences(json& node, const std::map<size_t, json>& definitions) {
+  if (node.contains("expression_class") && node.at("expression_class") == "BOUND_REF") {
+    if (const auto entry = definitions.find(node.at("index")); entry != definitions.end())
+      node = entry->second;
+    return;
+  }
+  for (json& member : node) {
+    if (member.is_structured()) ReplaceReferences(member, definitions);
+  }
+}
+
+// Replaces each reference to a constant group key by the constant, since whether an equal expression binds to
+// the key depends on its spelling. Returns the outputs of the operator `node` that are such keys.
+std::map<size_t, json> InlineConstantKeys(json& node) {
+  std::map<size_t, json> keys;
+  for (json& child : node.at("children")) keys = InlineConstantKeys(child);
+  const json& type = node.at("type");
+  const bool keeps_columns =
+      (type == "LOGICAL_FILTER" && node.value("projection_map", json()).empty()) || type == "LOGICAL_WINDOW";
+  if (keeps_columns || type == "LOGICAL_PROJECTION") ReplaceReferences(node.at("expressions"), keys);
+  if (keeps_columns) return keys;
+  keys.clear();
+  if (type != "LOGICAL_AGGREGATE_AND_GROUP_BY" || node.at("grouping_sets").size() > 1) return keys;
+  for (size_t index = 0; const json& key : node.at("groups")) {
+    const bool is_wrapped = key.at("type") == "OPERATOR_COALESCE" && key.at("children").size() == 1;
+    const json& value = is_wrapped ? key.at("children").front() : key;
+    if (!FindConstantValue(value).is_null()) keys[index] = value;
+    ++index;
+  }
+  return keys;
+}
+
 json BindText(PublicDatabase& database, const std::string& sql) {
-  return json::parse(database.SerializePlan(sql), nullptr, /*allow_exceptions=*/false);
+  json document = json::parse(database.SerializePlan(sql), nullptr, /*allow_exceptions=*/false);
+  if (document.contains("plans")) InlineConstantKeys(document.at("plans").at(0));
+  return document;
 }
 
 QueryArguments ListValues(const QueryTemplate& query_template, QueryArguments arguments) {
@@ -363,9 +431,33 @@ class TemplateRescaler {
   PlanOutline declared_;
 };
 
+// The name of a parameter whose argument `query_template` rounds, or null.
+json FindRoundedArgument(PublicDatabase& database, const QueryTemplate& query_template,
+                         const QueryArguments& arguments) {
+  std::vector<std::string> names;
+  std::vector<std::string> values;
+  for (const auto& [name, value] : ListValues(query_template, arguments)) {
+    if (ParseType(query_template.parameters.at(name).type).kind != TypeKind::kDecimal) continue;
+    names.push_back(name);
+    values.push_back(value);
+  }
+  const auto bind_values = [&](const std::vector<std::string>& changed_values) {
+    QueryArguments changed = ListValues(query_template, arguments);
+    for (size_t index = 0; index < names.size(); ++index) changed[names[index]] = changed_values[index];
+    return PermitValues(query_template, changed).BindArguments(changed);
+  };
+  const std::optional<size_t> index = FindRoundedParameter(database, values, bind_values);
+  return index ? json(names[*index]) : json();
+}
+
 json CompareBoundPlans(const json& request) {
   PublicDatabase database(Catalog{ParsePolicyDocument(request.at("policy").get<PolicyDocument>())});
   const auto bind_text = [&](const char* key) { return BindText(database, request.at(key)); };
+  if (request.contains("rounding_template")) {
+    return FindRoundedArgument(database,
+                               ParseTemplate(request.at("rounding_template").get<std::string>()).value(),
+                               request.at("arguments"));
+  }
   if (request.contains("template")) {
     const auto arguments = request.at("arguments").get<QueryArguments>();
     const TemplateRescaler rescaler(
@@ -378,14 +470,20 @@ json CompareBoundPlans(const json& request) {
   if (request.contains("other_statement"))
     return statement.contains("plans") &&
            PlanOutline(bind_text("other_statement")).HasSameRoundings(PlanOutline(statement));
-  return !statement.contains("plans") ||
-         PlanOutline(bind_text("bound_template")).CanReplace(PlanOutline(statement));
+  if (!statement.contains("plans")) return true;
+  const auto is_timestamp = [](const auto& column) { return column.second == "TIMESTAMP"; };
+  return PlanOutline(bind_text("bound_template")).CanReplace(PlanOutline(statement)) &&
+         std::ranges::equal(database.DescribeColumns(request.at("bound_template")),
+                            database.DescribeColumns(request.at("statement")), {}, is_timestamp,
+                            is_timestamp);
 }
 
 json CallComparison(const Federation& federation, json request) {
   request["policy"] = MakePolicyDocument(federation);
   try {
     return CallIsolatedCached(kCompareBoundPlans, request, kCompilationLimits);
+  } catch (const IsolatedCallError& error) {
+    throw UserError(fmt::format("comparing the query with its approved form {}; simplify it", error.what()));
   } catch (const UserError&) {
     return false;  // the compilation of the statement reports it
   }
@@ -421,6 +519,18 @@ void CheckRescaledArguments(const Federation& federation, const std::string& tem
       !CallComparison(federation, {{"template", template_sql}, {"arguments", arguments}}).get<bool>())
     throw UserError(
         "the scale of an argument changes the meaning of its template; pass the value without a type");
+}
+
+void CheckArgumentDigits(const Federation& federation, const std::string& template_sql,
+                         const QueryArguments& arguments) {
+  if (std::ranges::none_of(arguments | std::views::values, CountLiteralFractionDigits)) return;
+  const json name =
+      CallComparison(federation, {{"rounding_template", template_sql}, {"arguments", arguments}});
+  if (!name.is_string()) return;
+  throw UserError(fmt::format(
+      "parameter ${}, or a value computed from it, would be rounded to the scale of another operand; "
+      "cast that operand to a DECIMAL with more decimal digits",
+      name.get<std::string>()));
 }
 
 PlanChange ClassifyPlanChange(const json& plan, const json& changed_plan) {

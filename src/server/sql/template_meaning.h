@@ -13,8 +13,10 @@ namespace tercet {
 
 extern const IsolatedFunction kCompareBoundPlans;
 
-// True if both bind to the same plan apart from the types of constants and the casts that change no value, or
-// if `statement` does not bind and so has no meaning of its own. Binds both in a child process.
+// True if both bind to the same plan apart from the types of operands that are constants and the casts that
+// change no value, or
+// if `statement` does not bind and so has no meaning of its own. Binds both in a child process, and like the
+// functions below throws UserError if that exceeds a limit.
 bool HasMeaningOfTemplate(const Federation& federation, const std::string& statement,
                           const std::string& bound_template);
 // Likewise, but both must bind, and either may overflow where the other does not.
@@ -31,6 +33,10 @@ std::optional<QueryArguments> MatchConversionScales(const Federation& federation
 // Throws UserError if the rescaled `arguments` change more of `template_sql` than those last bits.
 void CheckRescaledArguments(const Federation& federation, const std::string& template_sql,
                             const QueryArguments& arguments);
+
+// Throws UserError if an implicit cast in `template_sql` would drop a digit of one of its `arguments`.
+void CheckArgumentDigits(const Federation& federation, const std::string& template_sql,
+                         const QueryArguments& arguments);
 
 enum class PlanChange {
   kNone,

@@ -108,13 +108,17 @@ void ParseDeclarations(std::string comments, QueryTemplate& query_template) {
   }
 }
 
+// Where the literal after `fragment` would be a position, a macro's expansion has a further `coalesce`.
 bool TakeFragment(Tokens& tokens, const std::string& fragment) {
-  const std::vector<SqlToken> expected = TokenizeSql(fragment);
-  if (tokens.size() < expected.size() ||
-      !std::ranges::equal(expected, tokens.first(expected.size()), {}, &SqlToken::text, &SqlToken::text)) {
-    return false;
+  const std::vector<SqlToken> expected_tokens = TokenizeSql(fragment);
+  Tokens rest = tokens;
+  for (Tokens expected = expected_tokens; !expected.empty(); expected = expected.subspan(1)) {
+    if (std::ranges::all_of(expected, [](const SqlToken& token) { return token.Matches("("); }))
+      TakeToken(rest, "coalesce");
+    if (rest.empty() || rest[0].text != expected[0].text) return false;
+    rest = rest.subspan(1);
   }
-  tokens = tokens.subspan(expected.size());
+  tokens = rest;
   return true;
 }
 

@@ -7,6 +7,7 @@
 #include "common/crypto.h"
 #include "compiler/search/trial.h"
 #include "log/batch_names.h"
+#include "server/api/request_validation.h"
 #include "server/sql/query_identity.h"
 #include "server/sql/sql_tokens.h"
 #include "server/sql/template_meaning.h"
@@ -127,16 +128,16 @@ struct Submission {
 
 // The owners whose approvals permit `submission` now, and then those that have any approval of its text.
 std::tuple<size_t, bool, size_t> RankSubmission(const CoordinatorContext& context,
-                                                const Submission& submission) {
+                                                const std::string& recipient, const Submission& submission) {
   const std::string sql_hash = submission.arguments.empty() ? ComputeSha256Hex(submission.sql)
                                                             : ParseTemplate(submission.sql)->ComputeId();
   return context.log.ReadState([&](const LogState& state) {
     size_t permitting_count = 0;
     size_t known_count = 0;
     for (const auto& [owner, organization] : context.federation.organizations) {
-      const Approval* approval = state.GetApprovals().FindApproval(owner, sql_hash, context.organization,
-                                                                   context.federation.policy_hash);
-      known_count += state.GetApprovals().HasApproval(owner, sql_hash, context.organization);
+      const Approval* approval =
+          state.GetApprovals().FindApproval(owner, sql_hash, recipient, context.federation.policy_hash);
+      known_count += state.GetApprovals().HasApproval(owner, sql_hash, recipient);
       permitting_count += approval != nullptr && !approval->IsExpiredAt(std::time(nullptr)) &&
                           (!approval->query.query_template ||
                            PermitsArguments(*approval->query.query_template, submission.arguments));
@@ -147,12 +148,13 @@ std::tuple<size_t, bool, size_t> RankSubmission(const CoordinatorContext& contex
 
 // The normalized and canonical forms of the approved texts that differ from `sql` only in white space and
 // comments.
-std::vector<Submission> ListApprovedLayouts(const CoordinatorContext& context, const std::string& sql) {
+std::vector<Submission> ListApprovedLayouts(const CoordinatorContext& context, const std::string& recipient,
+                                            const std::string& sql) {
   const std::optional<std::string> query_id = FindCanonicalId(sql);
   return context.log.ReadState([&](const LogState& state) {
     std::vector<Submission> layouts;
     for (const Approval* approval : state.GetApprovals().ListApprovals(context.federation.policy_hash)) {
-      if (approval->recipient == context.organization && approval->query.query_id == query_id &&
+      if (approval->recipient == recipient && approval->query.query_id == query_id &&
           !approval->query.sql.empty() && !approval->IsExpiredAt(std::time(nullptr)))
         layouts.push_back({NormalizeSql(approval->query.sql)});
     }
@@ -188,7 +190,8 @@ std::vector<Submission> ListTemplateSubmissions(const CoordinatorContext& contex
 // The ways to submit `sql` other than as a template.
 std::vector<Submission> ListTextSubmissions(const CoordinatorContext& context, const std::string& sql) {
   std::vector<Submission> submissions = {{NormalizeSql(sql)}, {sql}};
-  std::ranges::move(ListApprovedLayouts(context, NormalizeSql(sql)), std::back_inserter(submissions));
+  std::ranges::move(ListApprovedLayouts(context, context.organization, NormalizeSql(sql)),
+                    std::back_inserter(submissions));
   return submissions;
 }
 
@@ -278,6 +281,29 @@ std::vector<std::string> ListApprovedTemplates(const CoordinatorContext& context
   });
 }
 
+BatchRequest MatchApprovedLayouts(const CoordinatorContext& context, BatchRequest request,
+                                  const QueryArguments& arguments) {
+  for (QueryText& query : request.queries) {
+    // A text that fails these checks stays as it is, for admission to refuse.
+    CatchRefusal([&] {
+      if (!IsValidUtf8(query.sql)) return;
+      CheckWordBoundaries(query.sql);
+      CheckQuotedSpaces(query.sql);
+      std::vector<Submission> layouts = {{query.sql}};
+      if (ParseTemplate(query.sql)) {
+        layouts = {{query.sql, arguments}, {MakeCanonicalLayout(query.sql), arguments}};
+      } else {
+        std::ranges::move(ListApprovedLayouts(context, request.recipient, query.sql),
+                          std::back_inserter(layouts));
+      }
+      query.sql = std::ranges::max(layouts, {}, [&](const Submission& layout) {
+                    return std::get<0>(RankSubmission(context, request.recipient, layout));
+                  }).sql;
+    });
+  }
+  return request;
+}
+
 BatchRequest MatchApprovedQuery(const CoordinatorContext& context, BatchRequest request,
                                 const BoundStatement& statement) {
   context.log.CatchUp(kLogTimeout);
@@ -288,7 +314,7 @@ BatchRequest MatchApprovedQuery(const CoordinatorContext& context, BatchRequest 
     return batch && CanonicalizeSql(logged_query->sql) == CanonicalizeSql(sql);
   };
   const auto is_approved = [&](const Submission& submission) {
-    return std::get<0>(RankSubmission(context, submission)) > 0;
+    return std::get<0>(RankSubmission(context, context.organization, submission)) > 0;
   };
   std::vector<std::string> texts = {statement.uncast_sql};
   std::ranges::copy(statement.untyped_texts, std::back_inserter(texts));
@@ -319,7 +345,7 @@ BatchRequest MatchApprovedQuery(const CoordinatorContext& context, BatchRequest 
   const Submission& best = *std::ranges::max_element(submissions, {}, [&](const Submission& submission) {
     const bool is_logged = batch && !submission.arguments.empty() &&
                            ParseTemplate(submission.sql)->ComputeId() == logged_query->template_id;
-    return std::pair(is_logged, RankSubmission(context, submission));
+    return std::pair(is_logged, RankSubmission(context, context.organization, submission));
   });
   query.sql = best.sql;
   request.arguments = best.arguments;

@@ -29,6 +29,11 @@ std::vector<ApprovalInfo> ListStoredApprovals(const CoordinatorContext& context)
 std::vector<std::string> ListApprovedTemplates(const CoordinatorContext& context,
                                                const std::string& logged_template_id = "");
 
+// Replaces each text of `request` by the one that the most owners have approved, among those that differ from
+// it only in white space and comments. `arguments` include the default ones.
+BatchRequest MatchApprovedLayouts(const CoordinatorContext& context, BatchRequest request,
+                                  const QueryArguments& arguments);
+
 // Rewrites the one query of `request`, `statement`, whose client may have altered white space and comments
 // and written arguments as literals, into the approved text or template. Its recipient is this organization.
 // Admission checks the approvals as for any other request.

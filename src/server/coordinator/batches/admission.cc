@@ -11,6 +11,7 @@
 #include "plan/hash_seed.h"
 #include "server/api/request_validation.h"
 #include "server/api/worker_protocol.h"
+#include "server/coordinator/approvals/approval_list.h"
 #include "server/coordinator/approvals/size_publisher.h"
 #include "server/coordinator/batches/party_capacity.h"
 #include "server/coordinator/late_owners/late_owner_service.h"
@@ -21,6 +22,7 @@
 #include "server/coordinator/snapshots/logged_catalog.h"
 #include "server/plans/query_screen.h"
 #include "server/sql/query_identity.h"
+#include "server/sql/template_meaning.h"
 #include "server/sql/template_parser.h"
 
 namespace tercet {
@@ -183,11 +185,16 @@ void CheckDeliveries(const BatchRequest& request, const std::vector<std::string>
         fmt::format("deliveries for {} are missing: {}", request.business_date, fmt::join(missing, ", ")));
 }
 
-// Binds the templates. Throws UserError if no query takes one of the arguments.
-std::vector<BatchQuery> MakeBatchQueries(const BatchRequest& request) {
-  QueryArguments unused_arguments = request.arguments;
+QueryArguments ListArguments(const BatchRequest& request) {
   QueryArguments arguments = request.arguments;
   if (!request.business_date.empty()) arguments.emplace(kBusinessDateParameter, request.business_date);
+  return arguments;
+}
+
+// Binds the templates. Throws UserError if no query takes one of the arguments.
+std::vector<BatchQuery> MakeBatchQueries(const CoordinatorContext& context, const BatchRequest& request) {
+  QueryArguments unused_arguments = request.arguments;
+  const QueryArguments arguments = ListArguments(request);
   std::vector<BatchQuery> queries;
   for (const QueryText& text : request.queries) {
     BatchQuery& query = queries.emplace_back(BatchQuery{text.name, text.sql});
@@ -197,6 +204,7 @@ std::vector<BatchQuery> MakeBatchQueries(const BatchRequest& request) {
       const std::optional<QueryTemplate> query_template = ParseTemplate(text.sql);
       CheckQuotedSpaces(query_template ? query_template->BindArguments(arguments) : text.sql);
       if (!query_template) continue;
+      CheckArgumentDigits(context.federation, text.sql, query_template->SelectArguments(arguments));
       query.arguments = query_template->SelectArguments(arguments);
       query.sql = query_template->BindArguments(arguments);
       query.template_id = query_template->ComputeId();
@@ -274,7 +282,7 @@ BatchRecord DecideBatch(const CoordinatorContext& context, LateOwnerService& lat
     return ListMissingDeliveries(context, request.business_date, SelectBatchVersions(context, request),
                                  request.absent_owners);
   };
-  std::vector<BatchQuery> queries = MakeBatchQueries(request);
+  std::vector<BatchQuery> queries = MakeBatchQueries(context, request);
   size_t initial_missing_count = list_missing_deliveries().size();
   for (BatchRequest deciding_request = request;;) {
     const LateOwnerDecision decision = late_owners.DecideInputs(deciding_request);
@@ -284,7 +292,7 @@ BatchRecord DecideBatch(const CoordinatorContext& context, LateOwnerService& lat
     if (deliveries.size() < initial_missing_count &&
         deciding_request.queries.size() < request.queries.size()) {
       initial_missing_count = deliveries.size();
-      queries = MakeBatchQueries(request);
+      queries = MakeBatchQueries(context, request);
       deciding_request = request;
       continue;
     }
@@ -524,7 +532,8 @@ Admission AdmitBatch(const CoordinatorContext& context, LateOwnerService& late_o
     CheckPolicyIsCurrent(context);
     CheckPolicyIsAdopted(context);
     CheckCarryOvers(context, request.absent_owners, request.queries, request.arguments);
-    BatchRecord record = DecideBatch(context, late_owners, request);
+    BatchRecord record =
+        DecideBatch(context, late_owners, MatchApprovedLayouts(context, request, ListArguments(request)));
     record.batch_id = logged_id;
     record.request_hash = request_hash;
     const BatchRequest decided_request = AddOmittedOwners(request, record.omitted_owners);

@@ -2,11 +2,13 @@
 
 #include <mutex>
 
+#include "common/ascii.h"
 #include "common/threads.h"
 #include "compiler/disclosures.h"
 #include "compiler/import/importer.h"
 #include "compiler/search/trial.h"
 #include "server/plans/query_screen.h"
+#include "server/sql/sql_tokens.h"
 #include "server/sql/template_parser.h"
 
 namespace tercet {
@@ -23,6 +25,19 @@ nlohmann::json ListBoundTables(const nlohmann::json& request) {
   return tables;
 }
 
+// A superset of ListBoundTables that needs no binding.
+std::set<std::string> ListNamedTables(const Federation& federation, const std::string& sql) {
+  std::set<std::string> words;
+  for (const SqlToken& token : TokenizeSql(sql)) words.insert(ConvertToLowerCase(token.GetValue()));
+  ScannedColumns columns;
+  for (const auto& [name, table] : federation.tables) {
+    if (!words.contains(ConvertToLowerCase(name))) continue;
+    for (size_t index = 0; index < table.columns.size(); ++index) columns[name].insert(index);
+  }
+  const std::vector<std::string> tables = AddDomainTables(federation, columns);
+  return {tables.begin(), tables.end()};
+}
+
 }  // namespace
 
 const IsolatedFunction kListQueryTables{"list_query_tables", ListBoundTables};
@@ -35,8 +50,13 @@ std::set<std::string> ListRequestedTables(const Federation& federation, const st
     CatchRefusal([&] {
       const nlohmann::json request = {{"policy", MakePolicyDocument(federation)},
                                       {"sql", BindExampleArguments({queries[index]}, arguments)[0].sql}};
-      auto query_tables =
-          CallIsolatedCached(kListQueryTables, request, kCompilationLimits).get<std::set<std::string>>();
+      std::set<std::string> query_tables;
+      try {
+        query_tables = CallIsolatedCached(kListQueryTables, request, kCompilationLimits);
+      } catch (const IsolatedCallError& error) {
+        // The compilation has its own time limit, and may succeed. Any other failure repeats there.
+        if (error.IsTimeout()) query_tables = ListNamedTables(federation, queries[index].sql);
+      }
       const std::scoped_lock lock(mutex);
       tables.merge(query_tables);
     });

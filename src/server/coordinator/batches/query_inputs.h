@@ -15,7 +15,8 @@ namespace tercet {
 extern const IsolatedFunction kListQueryTables;
 
 // The tables that `queries` read, and those that give their columns' domains. A text that does not bind adds
-// none, since its compilation refuses it. Binds each text in a child process.
+// none, since its compilation refuses it. Binds each text in a child process; if that times out, the text
+// adds every table that it names.
 std::set<std::string> ListRequestedTables(const Federation& federation, const std::vector<QueryText>& queries,
                                           const QueryArguments& arguments);
 

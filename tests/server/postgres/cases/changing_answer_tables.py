@@ -3,7 +3,7 @@
 import contextlib
 import struct
 import threading
-from datetime import date
+from datetime import date, datetime
 from decimal import Decimal
 
 from psycopg import pq
@@ -190,6 +190,59 @@ def case_parameter_in_expression_beside_wide_sum(federation: Federation) -> None
             sql = f"SELECT greatest(sum(balance), {operand}) FROM answers.report"
             outcome = str(execute_sql(connection, sql, [Decimal(value)]))
             check_condition("12.004" in outcome or "error 42P18" in outcome, "12.004 or 42P18", outcome)
+
+
+def case_rounded_parameter_in_other_forms(federation: Federation) -> None:
+    """Every implicit cast that drops a digit of a parameter is refused, and no other."""
+    with open_report(federation, "SELECT (-amount)::DECIMAL(12,2) AS balance FROM loans") as connection:
+        for sql, value in (
+            ("SELECT greatest(sum(balance), %s * 0.5) FROM answers.report", Decimal("0.05")),
+            ("SELECT greatest(sum(balance), %s::DECIMAL(18,6) + 1) FROM answers.report", 0.00004),
+            ("SELECT greatest(sum(balance), CAST(%s AS DECIMAL(4,3))) FROM answers.report", "0.004"),
+            ("SELECT sum(balance) FROM answers.report UNION ALL SELECT %s", Decimal("0.004")),
+            (
+                "WITH p AS (SELECT %s AS low) SELECT greatest(sum(balance), max(low)) FROM answers.report, p",
+                Decimal("0.004"),
+            ),
+            (
+                "SELECT greatest(sum(balance), %s) FROM answers.report WHERE #1 > current_date - 9",
+                Decimal("0.004"),
+            ),
+            ("SELECT greatest(sum(answers.balance), %s) FROM answers.report AS answers", Decimal("0.004")),
+            ("SELECT lag(balance, 1, %s) OVER (ORDER BY balance) FROM answers.report", Decimal("0.004")),
+        ):
+            check_error(execute_sql(connection, sql, [value]), "42P18")
+        for expression, expected_text in (
+            ("greatest(sum(balance), 0.004) + %s", "0.004"),
+            ("greatest(sum(balance), round(%s + 12, 2))", "12.00"),
+            ("greatest(sum(balance), CAST (%s AS DECIMAL(9,2)))", "0.00"),
+            ("greatest(sum(balance)::DECIMAL(18,2), %s + 12)", "12.004"),
+            ("CASE WHEN sum(balance) < %s THEN 1.5 ELSE sum(balance) END", "1.50"),
+        ):
+            sql = f"SELECT {expression} FROM answers.report"
+            check_sql(connection, sql, [Decimal("0.004")], [(Decimal(expected_text),)])
+
+
+def case_parameter_under_narrower_type(federation: Federation) -> None:
+    """Neither DuckDB's FLOAT nor the type of the argument of `lag` drops a part of a parameter."""
+    with open_report(federation, "SELECT sum(amount) AS total FROM loans") as connection:
+        for expression, rounded_value, exact_value, expected in (
+            ("total::FLOAT8 * %s::FLOAT", 1234567.89, -0.5, -225.0),
+            ("total::FLOAT8 * CAST(%s AS float)", 2**24 + 1, "2", 900.0),
+            ("lag(total, 1, %s) OVER ()", 0.4, Decimal("4.0"), 4),
+            (
+                "lag(business_date, 1, %s) OVER ()",
+                datetime(2027, 1, 8, 0, 30),
+                datetime(2027, 1, 8),
+                date(2027, 1, 8),
+            ),
+        ):
+            sql = f"SELECT {expression} FROM answers.report"
+            check_error(execute_sql(connection, sql, [rounded_value]), "42P18")
+            check_sql(connection, sql, [exact_value], [(expected,)])
+        check_error(execute_sql(connection, "SELECT total * ('0.1'::float) FROM answers.report"), "42P18")
+        sql = "SELECT count(*) FROM answers.report WHERE business_date < %s AND total > %s::REAL"
+        check_sql(connection, sql, [datetime(2027, 1, 1, 0, 30), 0.1], [(1,)])
 
 
 def case_unicode_space_after_misleading_quote(federation: Federation) -> None:

@@ -1,7 +1,9 @@
 """Which texts an approval covers."""
 
+from datetime import date
+
 from clients import approve_sql, check_sql, execute_sql, open_connection, start_trades
-from support import Federation, check_condition, check_rows, check_success
+from support import Federation, check_condition, check_rows, check_success, is_refusal
 
 
 def case_output_literal_of_other_type(federation: Federation) -> None:
@@ -44,3 +46,52 @@ def case_negated_parameter(federation: Federation) -> None:
     check_rows(federation.run_query(query_file, "--param", "bound=3"), [["7"]])
     with open_connection(federation) as connection:
         check_sql(connection, sql.format("%(bound)s"), {"bound": 3}, [(7,)])
+
+
+def case_negated_unsigned_parameter(federation: Federation) -> None:
+    """The negation of an unsigned parameter wraps, so it does not match a negative literal."""
+    start_trades(federation)
+    sql = "SELECT count(*) FROM t WHERE quantity > -{}"
+    approve_sql(federation, "-- param $bound UTINYINT BETWEEN 1 AND 5\n" + sql.format("$bound"))
+    with open_connection(federation) as connection:
+        rows = execute_sql(connection, sql.format(3))
+    check_condition("42501" in rows, "42501", rows)
+
+
+def case_literal_that_is_no_operand(federation: Federation) -> None:
+    """A sort key or an output keeps its literal's type, except that text can be a date."""
+    start_trades(federation)
+    key_sql = "SELECT quantity FROM t ORDER BY CASE WHEN quantity = 0 THEN {} ELSE {} END, quantity LIMIT 1"
+    declarations = "-- param $first INTEGER BETWEEN 1 AND 99\n-- param $other INTEGER BETWEEN 1 AND 99\n"
+    approve_sql(federation, declarations + key_sql.format("$first", "$other"))
+    date_sql = "SELECT {} AS day, count(*) AS row_count FROM t"
+    approve_sql(federation, "-- param $day DATE IN ('2027-01-08')\n" + date_sql.format("$day"))
+    with open_connection(federation) as connection:
+        check_sql(connection, key_sql.format(10, 9), None, [(1,)])
+        check_sql(connection, date_sql.format("'2027-01-08'"), None, [(date(2027, 1, 8), 10)])
+        for sql in (key_sql.format("'10'", "'9'"), date_sql.format("TIMESTAMP '2027-01-08 00:00:00'")):
+            rows = execute_sql(connection, sql)
+            check_condition("42501" in rows, "42501", rows)
+
+
+def case_other_layouts_of_files(federation: Federation) -> None:
+    """`run` ignores the comments and spaces of a query or template, but not those within a string."""
+    start_trades(federation)
+    approve_sql(federation, "-- draft\nSELECT count(*)+1 FROM t WHERE currency <> 'a\nb'")
+    sql = "SELECT count( * ) + 1 /* final */ FROM t WHERE currency <> 'a{}b';"
+    check_rows(federation.run_query(federation.write_query(sql.format("\n"))), [["11"]])
+    result = federation.run_query(federation.write_query(sql.format("\r\n")))
+    check_condition(is_refusal(result, "not approved"), "a refusal", result)
+    template = "-- param $low INTEGER BETWEEN 1 AND 5\nSELECT count(*) FROM t WHERE quantity{}$low"
+    approve_sql(federation, template.format(">"))
+    check_rows(federation.run_query(federation.write_query(template.format(" > ")), "--param=low=2"), [["7"]])
+
+
+def case_argument_beside_wide_sum(federation: Federation) -> None:
+    """`run --param` refuses an argument that its template would round."""
+    start_trades(federation)
+    template = "-- param $low DECIMAL(9,4) BETWEEN 0 AND 99\nSELECT greatest(sum(amount), $low + 40) FROM t"
+    query_file = approve_sql(federation, template)
+    result = federation.run_query(query_file, "--param=low=0.004")
+    check_condition(is_refusal(result, "would be rounded"), "a refusal", result)
+    check_rows(federation.run_query(query_file, "--param=low=0.04"), [["40.04"]])

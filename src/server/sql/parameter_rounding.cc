@@ -1,0 +1,208 @@
+#include "server/sql/parameter_rounding.h"
+
+#include <algorithm>
+#include <charconv>
+#include <map>
+#include <set>
+#include <span>
+
+#include "server/sql/json_tree.h"
+#include "server/sql/sql_tokens.h"
+#include "server/sql/template_parser.h"
+
+namespace tercet {
+namespace {
+
+using nlohmann::json;
+using Constants = std::set<const json*>;
+
+constexpr const char* kDigits = "0123456789";
+
+const json& GetType(const json& expression) {
+  static const json kBoolean = {{"id", "BOOLEAN"}};  // predicates state no type
+  if (expression.contains("return_type")) return expression.at("return_type");
+  return expression.contains("value") ? expression.at("value").at("type") : kBoolean;
+}
+
+// std::nullopt unless `type` is an integer, a DECIMAL or a DATE.
+std::optional<size_t> FindScale(const json& type) {
+  const std::string name = type.at("id");
+  if (name == "DECIMAL") return type.at("type_info").value("scale", size_t{0});
+  return name == "DATE" || name.ends_with("INT") || name.ends_with("INTEGER") ? std::optional<size_t>(0)
+                                                                              : std::nullopt;
+}
+
+// Follows the fraction digits of some constants through a bound plan.
+class FractionTracer {
+ public:
+  // Each of `constants`, nodes of `plan`, has `digit_count` fraction digits. `sql` is the text of `plan`.
+  FractionTracer(const json& plan, const std::string& sql, Constants constants, size_t digit_count)
+      : sql_(sql), constants_(std::move(constants)), digit_count_(digit_count) {
+    TraceOperator(plan.at("plans").at(0));
+  }
+
+  bool HasRounding() const { return has_rounding_; }
+
+ private:
+  void TraceOperator(const json& node) {
+    for (const json& child : node.at("children")) TraceOperator(child);
+    std::map<json, size_t> outputs = column_digit_counts_;
+    for (const auto& [key, member] : node.items()) {
+      if (key == "children") continue;
+      for (const json* expression : ListOuterExpressions(member)) {
+        const size_t count = TraceExpression(*expression);
+        const json& type = GetType(*expression);
+        if (HoldsExactFraction(type)) outputs[type] = std::max(outputs[type], count);
+      }
+    }
+    column_digit_counts_ = std::move(outputs);
+  }
+
+  // A bound on the fraction digits that `expression` has because of the constants; 0 if it reads none.
+  size_t TraceExpression(const json& expression) {
+    const json& type = GetType(expression);
+    const json& kind = expression.at("expression_class");
+    if (kind == "BOUND_CONSTANT")
+      return constants_.contains(&expression) ? std::min(digit_count_, FindScale(type).value_or(SIZE_MAX))
+                                              : 0;
+    if (kind == "BOUND_REF") return column_digit_counts_[type];
+    size_t count = 0;
+    size_t product_count = 0;
+    for (const json& member : expression) {
+      for (const json* operand : ListOuterExpressions(member)) {
+        const size_t operand_count = TraceExpression(*operand);
+        count = std::max(count, operand_count);
+        product_count += operand_count > 0 ? operand_count : FindScale(GetType(*operand)).value_or(0);
+      }
+    }
+    const json name = expression.value("name", json());
+    if (count > 0 && (name == "*" || name == "multiply")) count = product_count;
+    const size_t scale = FindScale(type).value_or(SIZE_MAX);
+    if (kind != "BOUND_CAST") return HoldsExactFraction(type) ? std::min(count, scale) : 0;
+    has_rounding_ |= count > scale && !IsExplicitCast(expression, sql_);
+    return std::min(count, scale);
+  }
+
+  static bool HoldsExactFraction(const json& type) {
+    return type.at("id") == "TIMESTAMP" || !ListNodes(type, "id", "DECIMAL").empty();
+  }
+
+  static std::vector<const json*> ListOuterExpressions(const json& node) {
+    if (node.contains("expression_class")) return {&node};
+    std::vector<const json*> expressions;
+    for (const json& member : node) {
+      if (member.is_structured())
+        std::ranges::copy(ListOuterExpressions(member), std::back_inserter(expressions));
+    }
+    return expressions;
+  }
+
+  const std::string& sql_;
+  const Constants constants_;
+  const size_t digit_count_;
+  // By type: a reference counts as any value of its type that an earlier operator computes.
+  std::map<json, size_t> column_digit_counts_;
+  bool has_rounding_ = false;
+};
+
+// `literal`, which has a fraction, with another value of the same type.
+std::string ChangeFirstFractionDigit(std::string literal) {
+  const size_t offset = literal.find_first_of(kDigits, literal.find('.'));
+  char& digit = literal.at(offset == std::string::npos ? literal.find_first_of(kDigits) : offset);
+  digit = digit == '1' ? '2' : '1';
+  return literal;
+}
+
+class RoundingSearch {
+ public:
+  RoundingSearch(PublicDatabase& database, const std::vector<std::string>& literals,
+                 const LiteralBinder& bind_literals)
+      : database_(database),
+        literals_(literals),
+        bind_literals_(bind_literals),
+        sql_(NormalizeSql(bind_literals(literals))),
+        plan_(BindText(sql_)) {}
+
+  // Bisects `indexes`, the parameters with `digit_count` fraction digits.
+  std::optional<size_t> FindRoundedIndex(std::span<const size_t> indexes, size_t digit_count) const {
+    if (!plan_.contains("plans") ||
+        !FractionTracer(plan_, sql_, ListConstants(indexes), digit_count).HasRounding())
+      return std::nullopt;
+    if (indexes.size() == 1) return indexes.front();
+    const std::optional<size_t> index = FindRoundedIndex(indexes.first(indexes.size() / 2), digit_count);
+    return index ? index : FindRoundedIndex(indexes.subspan(indexes.size() / 2), digit_count);
+  }
+
+ private:
+  json BindText(const std::string& sql) const {
+    return json::parse(database_.SerializePlan(sql), nullptr, /*allow_exceptions=*/false);
+  }
+
+  // The constants that change with the parameters at `indexes`. All DECIMALs and strings, if more changes.
+  Constants ListConstants(std::span<const size_t> indexes) const {
+    std::vector<std::string> literals = literals_;
+    for (const size_t index : indexes) literals[index] = ChangeFirstFractionDigit(literals[index]);
+    const json changed_plan = BindText(bind_literals_(literals));
+    const auto changed = ListNodes(changed_plan, "expression_class", "BOUND_CONSTANT");
+    const auto original = ListNodes(plan_, "expression_class", "BOUND_CONSTANT");
+    Constants constants;
+    for (size_t index = 0; index < original.size(); ++index) {
+      const json& value = original[index]->at("value");
+      const json text = value.value("value", json());
+      if (changed.size() == original.size()
+              ? value != changed[index]->at("value")
+              : value.at("type").at("id") == "DECIMAL" ||
+                    (text.is_string() && CountLiteralFractionDigits(text.get<std::string>()) > 0))
+        constants.insert(original[index]);
+    }
+    return constants;
+  }
+
+  PublicDatabase& database_;
+  const std::vector<std::string>& literals_;
+  const LiteralBinder& bind_literals_;
+  const std::string sql_;  // normalized, since DuckDB's locations ignore the width of a Unicode space
+  const json plan_;
+};
+
+}  // namespace
+
+size_t CountLiteralFractionDigits(std::string_view literal) {
+  if (literal.starts_with("TIMESTAMP '")) {
+    const size_t time_offset = literal.find_first_of(" T", literal.find('\''));
+    return literal.find_first_of("123456789", time_offset) == std::string_view::npos ? 0 : 1;
+  }
+  for (const SqlToken& token : TokenizeSql(literal)) {
+    if (token.kind != SqlToken::Kind::kNumber && token.kind != SqlToken::Kind::kString) continue;
+    const std::string text = token.GetValue();
+    const size_t exponent_offset = std::min(text.find_first_of("eE"), text.size());
+    const std::string mantissa = text.substr(0, exponent_offset);
+    if (text.find_first_not_of("0123456789.eE+-_ \t\n\r") != std::string::npos ||
+        mantissa.find_first_of("123456789") == std::string::npos)
+      return 0;
+    int16_t exponent = 0;
+    if (exponent_offset < text.size()) {
+      const size_t digit_offset = exponent_offset + (text[exponent_offset + 1] == '+' ? 2 : 1);
+      std::from_chars(text.data() + digit_offset, text.data() + text.size(), exponent);
+    }
+    return std::max<int64_t>(static_cast<int64_t>(CountFractionDigits(mantissa)) - exponent, 0);
+  }
+  return 0;
+}
+
+std::optional<size_t> FindRoundedParameter(PublicDatabase& database, const std::vector<std::string>& literals,
+                                           const LiteralBinder& bind_literals) {
+  std::map<size_t, std::vector<size_t>> indexes_by_digit_count;
+  for (size_t index = 0; index < literals.size(); ++index) {
+    if (const size_t count = CountLiteralFractionDigits(literals[index]); count > 0)
+      indexes_by_digit_count[count].push_back(index);
+  }
+  if (indexes_by_digit_count.empty()) return std::nullopt;
+  const RoundingSearch search(database, literals, bind_literals);
+  for (const auto& [digit_count, indexes] : indexes_by_digit_count) {
+    if (const std::optional<size_t> index = search.FindRoundedIndex(indexes, digit_count)) return index;
+  }
+  return std::nullopt;
+}
+
+}  // namespace tercet

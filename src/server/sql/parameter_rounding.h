@@ -1,0 +1,27 @@
+// Finds the parameters that DuckDB's binder rounds, as it does if a common type would exceed 38 digits.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "plan/public_database.h"
+
+namespace tercet {
+
+// The significant digits after the point of the number in `literal`, which may be quoted, and may have a
+// type and an exponent. The time of day of a TIMESTAMP literal counts as one digit. 0 for another literal.
+size_t CountLiteralFractionDigits(std::string_view literal);
+
+// The statement with one literal for each of its parameters.
+using LiteralBinder = std::function<std::string(const std::vector<std::string>& literals)>;
+
+// The index of one of `literals` whose digits an implicit cast can drop, also from a value that is computed
+// from it. std::nullopt also if the statement does not bind. Binds users' SQL, so it belongs in a child
+// process.
+std::optional<size_t> FindRoundedParameter(PublicDatabase& database, const std::vector<std::string>& literals,
+                                           const LiteralBinder& bind_literals);
+
+}  // namespace tercet
