@@ -9,6 +9,12 @@ from parquet_output import ShardWriter
 
 KEYS = DATABASE_KEYS
 HAS_VERSIONS = False
+# By type, the condition of the values that DuckDB's driver, or their conversion to Parquet, would change.
+DUCKDB_LOSSY_CONDITIONS = {
+    "TIME WITH TIME ZONE": "date_part('timezone', {}) <> 0",
+    "TIMESTAMP_S": "isinf({})",
+    "UHUGEINT": "TRY_CAST({} AS HUGEINT) IS NULL",
+}
 
 
 def plan_read(request: Request) -> Result:
@@ -45,6 +51,25 @@ def check_sqlite_storage_classes(database: Database, schema: pyarrow.Schema) -> 
             )
 
 
+def check_duckdb_values(database: Database, names: list[str]) -> None:
+    location = database.request.location
+    for column in database.query_rows(f"DESCRIBE SELECT * FROM {location}"):
+        name, type_name = column["column_name"], column["column_type"]
+        for lossy_type, condition in DUCKDB_LOSSY_CONDITIONS.items():
+            if name not in names or lossy_type not in type_name or type_name.startswith("ENUM("):
+                continue
+            quoted_name = quote_identifier(name)
+            # The members of a nested type are not inspected.
+            condition = condition.format(quoted_name) if type_name == lossy_type else "TRUE"
+            if database.query_rows(
+                f"SELECT 1 FROM {location} WHERE {quoted_name} IS NOT NULL AND {condition} LIMIT 1"
+            ):
+                raise UserError(
+                    f"column {name} has a {type_name} that DuckDB's driver may change; "
+                    "cast it to VARCHAR in a view"
+                )
+
+
 def read_shard(request: Request) -> Result:
     database = Database(request)
     vendor_name = database.get_vendor_name()
@@ -59,8 +84,11 @@ def read_shard(request: Request) -> Result:
         def convert_batch(batch: pyarrow.RecordBatch) -> pyarrow.RecordBatch:
             return pyarrow.record_batch([format_intervals(batch.column(index)) for index in indices], names)
 
-        schema = convert_batch(pyarrow.RecordBatch.from_pylist([], reader.schema)).schema
+        empty_columns = [pyarrow.nulls(0, field.type) for field in reader.schema]
+        schema = convert_batch(pyarrow.record_batch(empty_columns, reader.schema.names)).schema
         writer.write_file(f"shard {request.shard_index}", schema, map(convert_batch, reader))
     if vendor_name == "SQLite":
         check_sqlite_storage_classes(database, schema)
+    if vendor_name.lower() == "duckdb":
+        check_duckdb_values(database, names)
     return writer.get_result()

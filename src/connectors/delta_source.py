@@ -2,19 +2,18 @@
 
 import hashlib
 import json
-import re
 from pathlib import PurePosixPath
 from typing import Any
 from urllib.parse import quote, unquote
 
 import pyarrow
 import pyarrow.dataset
-import pyarrow.fs
 from deltalake import DeltaTable
 from deltalake.exceptions import DeltaProtocolError, TableNotFoundError
 
 from connector_request import Request, Result, UserError
 from data_file_checks import READ_OPTIONS, check_data_file
+from delta_log import check_log
 from object_store import STORE_KEYS, ObjectStore
 from parquet_output import ShardWriter
 
@@ -61,26 +60,11 @@ def open_table(request: Request, version: int | None) -> tuple[DeltaTable, pyarr
     return table, dataset, json.dumps([table.version(), paths_hash])
 
 
-def check_commits(file_system: pyarrow.fs.FileSystem, version: int) -> None:
-    """delta-rs takes an empty file for a commit without actions. Those up to a checkpoint are not read."""
-    entries = file_system.get_file_info(pyarrow.fs.FileSelector("_delta_log"))
-    for entry in sorted(
-        entries, key=lambda entry: (entry.base_name[:20], entry.extension != "json"), reverse=True
-    ):
-        match = re.fullmatch(r"(\d{20})\.(json|checkpoint\..*)", entry.base_name)
-        if match is None or int(match[1]) > version:
-            continue
-        if entry.size == 0:
-            raise UserError(f"{entry.path} is empty; restore it, or read an earlier --source-version")
-        if match[2] != "json":
-            return
-
-
 def plan_read(request: Request) -> Result:
     if request.version and not request.version.isdecimal():
         raise UserError(f"--source-version of a Delta table must be a number, not {request.version}")
     table, dataset, pin = open_table(request, int(request.version) if request.version else None)
-    check_commits(dataset.filesystem, table.version())
+    check_log(dataset, table.version(), request.worker_pipe.report_progress)
     return request.make_plan(pin, len(dataset.files))
 
 

@@ -123,6 +123,47 @@ def test_another_adbc_driver_is_loaded(bank, tmp_path):
     assert bank.query_row() == TOTALS
 
 
+@pytest.mark.parametrize(
+    ("value", "expected_text"),
+    [
+        ("'US'::ENUM('EU', 'US')", "US"),
+        ("7::UHUGEINT", "7"),
+        ("'infinity'::TIMESTAMP_S", None),
+        ("'10:00:00+02'::TIMETZ", None),
+        (f"'{2**128 - 1}'::UHUGEINT", None),
+    ],
+)
+def test_duckdb_value_is_unchanged_or_refused(bank, tmp_path, value, expected_text):
+    column = "sale_id" if "UHUGEINT" in value else "region" if expected_text else "sold_at"
+    with duckdb.connect(tmp_path / "core.duckdb") as connection:
+        connection.execute(
+            f"CREATE TABLE sales AS SELECT * REPLACE ({value} AS {column}) FROM ({SALES}) LIMIT 1"
+        )
+    uri = bank.write_credential("uri", str(tmp_path / "core.duckdb"))
+    driver = PROGRAMS.parent / "lib" / "libduckdb.so"
+    bank.declare_source("adbc", kind="adbc", driver=driver, entrypoint="duckdb_adbc_init", uri=uri)
+    if expected_text is None:
+        assert "cast it to VARCHAR in a view" in bank.add_snapshot("sales", expected_exit_code=1)
+        return
+    bank.add_snapshot("sales")
+    assert bank.query_row(f"count(*) FILTER ({column} = '{expected_text}') AS n") == "1"
+
+
+def test_failed_append_of_a_source_does_not_call_a_repetition_safe(bank, database):
+    bank.tercet.run("dev", "kill", f"north/{WORKERS[1]}")
+    messages = []
+
+    def has_requested_commit():
+        messages.append(bank.add_snapshot("sales", "--append", "--timeout=3", expected_exit_code=3))
+        return "may have been logged" in messages[-1]
+
+    try:
+        wait_until(has_requested_commit)
+    finally:
+        bank.tercet.run("dev", "restart", f"north/{WORKERS[1]}")
+    assert "only if `tercet snapshot list` shows no new version" in messages[-1]
+
+
 def test_read_starts_again_after_a_worker_restart(bank, database):
     with bank.pause_after_plan("sales"):
         bank.tercet.run("dev", "restart", f"north/{WORKERS[0]}")

@@ -295,6 +295,32 @@ def test_delta_table_with_an_empty_commit_or_a_binary_partition_is_refused(bank,
     assert "binary partition column customer" in bank.add_snapshot("binary", expected_exit_code=1)
 
 
+def test_delta_table_with_an_incomplete_log_is_refused(bank, lake):
+    lake.declare_source("delta", root=bank.directory)
+    lake.run_script("""
+        for index in range(5):
+            rows = make_rows(index, index + 1).drop_columns("customer").append_column("customer", [["A B%"]])
+            write_deltalake("gaps", rows, mode="append", partition_by="customer")
+            if index == 1:
+                DeltaTable("gaps").alter.add_constraint({"positive": "sale_id >= 0"})
+        DeltaTable("gaps").compact_logs(3, 4)""")
+    log = bank.directory / "gaps" / "_delta_log"
+    first_commit, last_commit = log / f"{0:020}.json", log / f"{5:020}.json"
+    for path, content, cause in [
+        (first_commit, None, "lacks commit 0"),
+        (next(log.glob("*.compacted.json")), "", "delete the compacted files"),
+        (last_commit, last_commit.read_text().splitlines()[0], "records num_added_files = 1"),
+    ]:
+        original_content = path.read_text()
+        path.unlink() if content is None else path.write_text(content)
+        assert cause in bank.add_snapshot("gaps", expected_exit_code=1)
+        path.write_text(original_content)
+    assert ": 5 rows" in bank.add_snapshot("gaps")
+    lake.run_script("DeltaTable('gaps').create_checkpoint()")
+    first_commit.unlink()
+    assert ": 5 rows" in bank.add_snapshot("gaps")
+
+
 # `rewrite` replaces a data file of three rows, and returns its size.
 REWRITE_PRELUDE = """
 import pathlib, pyarrow.parquet

@@ -50,6 +50,7 @@ std::vector<std::string> ExpandDirectories(const std::vector<std::string>& paths
   for (const std::string& path : paths) std::ranges::move(ListSourceFiles(path), std::back_inserter(files));
   if (files.empty() && !paths.empty())
     throw UserError(paths.front() + " is a marker file, which has no rows");
+  CheckExportMarkers(files);
   return files;
 }
 

@@ -214,6 +214,21 @@ std::vector<std::string> ListSourceFiles(const fs::path& path) {
   return CheckTableFormats(std::move(files));
 }
 
+void CheckExportMarkers(const std::vector<std::string>& files) {
+  std::map<fs::path, std::set<fs::path>> names_by_directory;
+  for (const fs::path path : files) {
+    if (path.filename().native().starts_with("part-"))
+      names_by_directory[fs::absolute(path).parent_path()].insert(path.filename());
+  }
+  for (const auto& [directory, names] : names_by_directory) {
+    if (GetFileType(directory) != fs::file_type::directory) continue;  // reported when the file is read
+    std::vector<fs::path> markers;
+    ListNames(directory, markers);
+    for (const fs::path& marker : markers)
+      CheckCommitMarker(marker, [&](const fs::path& path) { return names.contains(path.filename()); });
+  }
+}
+
 // glob(3) would treat a directory without search permission as one without matches.
 std::vector<std::string> ExpandSourcePattern(const fs::path& pattern, const fs::path& base_directory) {
   std::vector<fs::path> paths = {base_directory / pattern.root_path()};

@@ -16,6 +16,10 @@ namespace tercet {
 // files count, such as one of Iceberg.
 std::vector<std::string> ListSourceFiles(const std::filesystem::path& path);
 
+// For files that were named singly, as by a shell's `export/*.parquet`. Throws UserError if one is a `part-*`
+// of Hadoop or Spark, and its directory marks it as unfinished or obsolete.
+void CheckExportMarkers(const std::vector<std::string>& files);
+
 // ListSourceFiles of each path that the absolute glob `pattern` matches. Throws UserError if a directory that
 // may contain a match is unreadable.
 // A relative pattern starts at `base_directory`, whose name is literal.

@@ -15,6 +15,11 @@ constexpr std::string_view kIsoDatePattern = R"(\d{4}[-/]\d\d?[-/]\d\d?)";
 constexpr std::string_view kIsoTimePattern =
     R"(([ T]\d\d?:\d\d(:\d\d(\.\d{1,6}0*)?(Z|\+00(:?00)?| UTC)?)?)?)";
 
+// A list, STRUCT or MAP with an escape such as JSON's \n in a quoted member. DuckDB's cast drops the
+// backslash.
+constexpr std::string_view kLostEscapePattern =
+    R"re((?s)([^'"]|"([^"\\]|\\.)*"|'([^'\\]|\\.)*')*("([^"\\]|\\.)*|'([^'\\]|\\.)*)\\[^\\'"/].*)re";
+
 std::string FormatMatch(const std::string& text, std::string_view pattern) {
   return fmt::format("regexp_full_match({}, {})", text, QuoteString(pattern));
 }
@@ -100,10 +105,13 @@ std::string FormatExactnessCheck(const std::string& canonical_text, const SqlTyp
         "coalesce({}, FALSE))), TRUE)",
         canonical_text, FormatExactnessCheck("element", *element_type));
   }
-  if (type.name.starts_with("STRUCT(") || type.name.starts_with("MAP(")) {
+  const bool has_members = type.name.starts_with("STRUCT(") || type.name.starts_with("MAP(");
+  if (has_members) {
     check = fmt::format("TRY_CAST(TRY_CAST({0} AS {1}) AS {2}) = TRY_CAST({0} AS {2})", canonical_text,
                         type.name, WidenMemberTypes(type));
   }
+  if (has_members || type.name.ends_with(']'))
+    check += " AND NOT " + FormatMatch(canonical_text, kLostEscapePattern);
   return check + " AND " + FormatTextCast(canonical_text, type) + " IS NOT NULL";
 }
 

@@ -89,6 +89,9 @@ std::string SnapshotDelivery::DescribeFailureEffect() const {
   if (!has_requested_commit_) return kNoSnapshotLoggedMessage;
   if (std::ranges::none_of(imports_, &SnapshotImport::is_append))
     return "the snapshot may have been logged, and repeating the command is safe";
+  if (std::ranges::any_of(imports_, [](const SnapshotImport& entry) { return !entry.source.name.empty(); }))
+    return "the snapshot may have been logged, and a source that has changed since would be appended again; "
+           "run the command again only if `tercet snapshot list` shows no new version";
   if (std::ranges::none_of(imports_, &SnapshotImport::allows_duplicate_files))
     return "the snapshot may have been logged, and repeating the command is safe: it refuses to append a "
            "file twice";

@@ -526,6 +526,16 @@ TEST(CsvConversionTest, RefusesQuotesAroundValuesThatContinueTheirColumns) {
   }
 }
 
+TEST(CsvConversionTest, RefusesAnEscapeThatTheCastOfANestedValueWouldDrop) {
+  const CsvFormat format{.separator = "|", .quote = "none", .escape = "none"};
+  for (const auto& [type, text] : CsvSettings{{"VARCHAR[]", R"(["x", "M\u00fcller"])"},
+                                              {"VARCHAR[][]", R"([['a\nb']])"},
+                                              {"STRUCT(a VARCHAR)", R"({"a": "\\\t"})"}})
+    EXPECT_THAT(ReadCsv("v " + type, "v\n" + text, format), HasSubstr("is not a valid")) << text;
+  EXPECT_EQ(ReadCsv("v VARCHAR[]", "v\n" + std::string(R"(['a\\n,', 'x\'y', c\n])"), format),
+            std::string(R"(['a\\n,', 'x\'y', c\n])") + "\n");
+}
+
 TEST(CsvConversionTest, NeverRemovesALeadingCharacterOfAValueSilently) {
   const std::string columns = "a VARCHAR, b INTEGER";
   EXPECT_THAT(ReadCsv(columns, "a,b\nx,1\n\uFEFFy,2\n"), HasSubstr("line 3 starts with U+FEFF"));
