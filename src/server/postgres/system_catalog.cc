@@ -235,7 +235,7 @@ RowSet QueryCatalog(const std::vector<CatalogTable>& tables, const std::string& 
   try {
     DuckDbConnection connection(DuckDbDatabase({.memory_limit_bytes = kMemoryLimitBytes}));
     CreateCatalogTables(connection, tables);
-    connection.Execute("SET lock_configuration = true");
+    connection.Execute("SET TimeZone = 'UTC'; SET lock_configuration = true");
     // False for DuckDB's own views, which show its configuration.
     std::map<std::string, bool> is_readable_by_table;
     for (const SqlRow& row : connection.QueryRows(std::string(kTableListQuery)).rows)
