@@ -6,6 +6,7 @@
 #include "common/files.h"
 #include "compiler/search/trial.h"
 #include "server/client/client.h"
+#include "server/sql/refused_text.h"
 #include "server/sql/views/expansion.h"
 
 namespace tercet {
@@ -23,10 +24,12 @@ Definitions QueryFiles::LoadDefinitions(const std::function<Definitions()>& list
   return list_stored_definitions && !paths.empty() ? list_stored_definitions() : Definitions();
 }
 
-std::vector<QueryText> QueryFiles::LoadQueries(const QueryContext& context) const {
+std::vector<QueryText> QueryFiles::LoadQueries(const QueryContext& context,
+                                               bool keeps_refused_queries) const {
   std::vector<QueryText> queries = ReadQueryFiles(paths);
   const Definitions definitions = LoadDefinitions(context.list_stored_definitions);
   std::optional<Federation> federation;
+  std::vector<std::string> refusals;
   for (QueryText& query : queries) {
     try {
       const Expansion expansion = ExpandDefinitions(query.sql, definitions);
@@ -35,7 +38,9 @@ std::vector<QueryText> QueryFiles::LoadQueries(const QueryContext& context) cons
       if (!federation) federation = context.get_federation();
       CheckViewNames(*federation, expansion.view_names);
     } catch (const UserError& error) {
-      throw UserError(fmt::format("{}: {}", query.name, error.what()));
+      refusals.push_back(fmt::format("{}: {}", query.name, error.what()));
+      if (!keeps_refused_queries || refusals.size() == queries.size()) throw UserError(refusals.front());
+      query.sql = FormatRefusedText(query.sql, error.what());
     }
   }
   return queries;

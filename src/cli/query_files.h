@@ -28,8 +28,9 @@ struct QueryFiles {
 
   // Those of `views_path`, or else those of `list_stored_definitions`.
   Definitions LoadDefinitions(const std::function<Definitions()>& list_stored_definitions = {}) const;
-  // The queries, expanded with those definitions. Throws UserError.
-  std::vector<QueryText> LoadQueries(const QueryContext& context) const;
+  // The queries, expanded with those definitions. Throws UserError. With `keeps_refused_queries`, a query
+  // that cannot be expanded gets the text of FormatRefusedText instead, unless that applies to all.
+  std::vector<QueryText> LoadQueries(const QueryContext& context, bool keeps_refused_queries = false) const;
   // Throws UserError if a query needs a stored definition, which its author could change after the owner's
   // review.
   std::vector<QueryText> LoadQueriesToApprove(const QueryContext& context) const;

@@ -96,7 +96,8 @@ BatchStatus SubmitBatch(Client& client, const BatchOptions& options, const std::
   const QueryContext context = MakeQueryContext(client, options.recipient);
   const BatchRequest request{
       batch_id,
-      RetryUntilDeadline(deadline, [&] { return options.files.LoadQueries(context); }),
+      RetryUntilDeadline(deadline,
+                         [&] { return options.files.LoadQueries(context, /*keeps_refused_queries=*/true); }),
       options.recipient,
       RetryUntilDeadline(deadline, [&] { return ResolveVersions(client, options.versions); }),
       options.arguments,

@@ -22,6 +22,7 @@
 #include "server/coordinator/snapshots/logged_catalog.h"
 #include "server/plans/query_screen.h"
 #include "server/sql/query_identity.h"
+#include "server/sql/refused_text.h"
 #include "server/sql/template_meaning.h"
 #include "server/sql/template_parser.h"
 
@@ -200,6 +201,7 @@ std::vector<BatchQuery> MakeBatchQueries(const CoordinatorContext& context, cons
     BatchQuery& query = queries.emplace_back(BatchQuery{text.name, text.sql});
     try {
       if (!IsValidUtf8(text.sql)) throw UserError("the SQL text is not UTF-8; convert the file");
+      CheckNotRefusedText(text.sql);
       CheckWordBoundaries(text.sql);
       const std::optional<QueryTemplate> query_template = ParseTemplate(text.sql);
       CheckQuotedSpaces(query_template ? query_template->BindArguments(arguments) : text.sql);
