@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "common/error.h"
 #include "common/threads.h"
@@ -117,7 +118,7 @@ nlohmann::json QueryLog::HandleFormerMemberRequest(const std::string& sender, co
     return state.GetLastRelevantIndex(sender);
   });
   if (type.name == kGetCommittedIndex.name) return last_index;
-  FollowResponse response;
+  FollowResponse response{.has_left = true};
   if (type.name != kReadReplacement.name) {
     Check(type.name == kFollowLog.name, "a former member may not send the message type");
     response = GetSequencer().ReadPrefix(request, last_index);
@@ -213,6 +214,9 @@ void QueryLog::WatchReplacement(const std::string& source) {
       if (!response.entries.empty())
         replica_.CommitEntries(committed, response.entries, response.certificate);
       ApplyCommittedEntries();
+      if (source != context_.parties[0] && source != context_.GetOrganization() &&
+          (response.certificate.position.index > 0 || response.has_left))
+        has_read_second_source_ = true;
       changed_.notify_all();
     } catch (const std::exception& error) {
       spdlog::debug("event=replacement_not_read source={} cause={:?}", source, error.what());
@@ -239,9 +243,8 @@ void QueryLog::FetchEntries() {
                     awaited->replaced_party, awaited->successor));
   }
   const LogPosition committed = replica_.GetCertificate().position;
-  const bool is_reconciled =
-      std::ranges::count(context_.parties, context_.identity.GetPeer().organization) == 0 ||
-      replica_.HasReconciled();
+  const bool is_party = std::ranges::count(context_.parties, context_.GetOrganization()) > 0;
+  const bool is_reconciled = !is_party || replica_.HasReconciled();
   const FollowResponse response = CollectEntries({.known = committed, .is_long_poll = IsReady()},
                                                  std::bind_front(&QueryLog::RequestEntries, this));
   ObserveSuccession(response.succession);
@@ -258,9 +261,13 @@ void QueryLog::FetchEntries() {
   }
   {
     const std::scoped_lock lock(mutex_);
-    if (!is_ready_ && is_reconciled && !IsObsolete())
+    // A stalled sequencer may have been replaced, and then lacks the later entries.
+    const bool may_be_stale = !is_party && !is_ready_ && !response.stall_reason.empty() &&
+                              !context_.standby_party.empty() && !context_.replacement &&
+                              !has_read_second_source_;
+    const bool is_ready = is_reconciled && !may_be_stale && !IsObsolete();
+    if (!std::exchange(is_ready_, is_ready) && is_ready)
       spdlog::info("event=log_ready index={}", state_.GetIndex());
-    is_ready_ = is_reconciled && !IsObsolete();
     has_left_ = response.has_left;
     stall_reason_ = response.stall_reason;
     last_response_time_ = Clock::now();

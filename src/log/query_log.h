@@ -1,6 +1,7 @@
 // One coordinator's view of the federation's log: it follows the committed entries and proposes new ones.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <condition_variable>
 #include <filesystem>
@@ -106,6 +107,7 @@ class QueryLog {
   std::map<std::string, Statement> own_deposits_;  // by ID, until CatchUp has seen them committed
   bool is_ready_ = false;
   bool has_left_ = false;
+  std::atomic<bool> has_read_second_source_ = false;  // of a replacement, besides the sequencer
   std::string stall_reason_;
   std::chrono::steady_clock::time_point last_response_time_;
   std::unique_ptr<PartyMonitor> party_monitor_;

@@ -49,6 +49,11 @@ MirrorReceiver::MirrorReceiver(Transport& transport, const Voter& own_voter, Dis
   ServeMethod(transport, kCheckMirror,
               [this](const std::string& session_id) { const auto lock = LockSession(session_id); });
   ServeMethod(transport, kMirrorLog, [this](const LogUpdate& update) { WriteLog(update); });
+  ServeMethod(transport, kDigestMirrorFile, [this](const FileRange& range) {
+    CheckMirroredPath(range.path);
+    LockSession(range.session_id).unlock();  // writes continue while the file is read
+    return ComputeFileDigest(state_directory_ / range.path, range.byte_count);
+  });
   transport.RegisterHandler(kMirrorFile, [this](const Request& request) {
     WriteFile(ConvertBody<FileUpdate>(request.header), request.payload.GetBytes());
     return Message{};

@@ -15,6 +15,7 @@ namespace {
 
 constexpr uint64_t kMaxChunkBytes = uint64_t{64} << 20;
 constexpr uint64_t kMinBytesPerMillisecond = 5000;
+const std::string kLedgerRegistryPath = "ledger_registry/version1.value";
 
 }  // namespace
 
@@ -296,8 +297,32 @@ void MirrorSender::MaintainMirror(const LogReader& read_log, const std::stop_tok
   } while (SleepFor(election_.GetPollInterval(), stop_token));
 }
 
+void MirrorSender::VerifyLedgers() {
+  std::unique_lock lock(mutex_);
+  if (!CheckSession() || !session_.value().is_current) return;
+  const std::string session_id = session_.value().id;
+  const std::string ledger_path(kLedgerFileName);
+  const uint64_t ledger_bytes = session_.value().file_sizes[ledger_path];
+  const auto is_equal = [&](const std::string& path, uint64_t byte_count) {
+    const FileDigest own = ComputeFileDigest(state_directory_ / path, byte_count);
+    const FileRange range{.session_id = session_id, .path = path, .byte_count = byte_count};
+    return own == CallMethod(transport_, endpoint_, kDigestMirrorFile, range, GetCallOptions(own.byte_count));
+  };
+  const bool is_registry_equal = is_equal(kLedgerRegistryPath, UINT64_MAX);
+  // Without the lock, since the ledger is large, and writes only append to it.
+  lock.unlock();
+  if (is_registry_equal && is_equal(ledger_path, ledger_bytes)) return;
+  lock.lock();
+  SendInSession([&](const Session& session) {
+    if (session.id != session_id) return;
+    throw EnvironmentError(fmt::format("the two copies of {} differed, and are being repaired",
+                                       is_registry_equal ? ledger_path : kLedgerRegistryPath));
+  });
+}
+
 std::string MirrorSender::CheckTakeover() {
   election_.CheckVoters();
+  VerifyLedgers();
   const char* passive_name = kVoterNames.at(election_.GetPeerIndex());
   const std::scoped_lock lock(mutex_);
   if (!CheckSession() || !session_.value().is_current) {

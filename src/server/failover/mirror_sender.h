@@ -59,6 +59,9 @@ class MirrorSender {
   };
 
   void CheckPeerIsIncluded();
+  // Ends the session if the two copies of the egress ledger or of its registry differ, so that the next one
+  // repairs them. No other node has those files.
+  void VerifyLedgers();
   void CopyState(const LogReader& read_log, const std::stop_token& stop_token);
   // As CopyState, but a failure ends the session instead of throwing.
   void TryCopyState(const LogReader& read_log, const std::stop_token& stop_token);

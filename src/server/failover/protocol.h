@@ -129,6 +129,9 @@ inline constexpr Method<uint64_t, MirrorInventory> kOpenMirror{
 inline constexpr Method<std::string, NoBody> kCheckMirror{MakeFailoverMessageType("failover.check_mirror")};
 inline constexpr MessageType kMirrorFile = MakeFailoverMessageType("failover.mirror_file");
 inline constexpr MessageType kReadMirrorFile = MakeFailoverMessageType("failover.read_mirror_file");
+// Of the first FileRange::byte_count bytes.
+inline constexpr Method<FileRange, FileDigest> kDigestMirrorFile{
+    MakeFailoverMessageType("failover.digest_mirror_file")};
 inline constexpr Method<LogUpdate, NoBody> kMirrorLog{MakeFailoverMessageType("failover.mirror_log")};
 
 }  // namespace tercet

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 
 from feedback_support import wait_for_event
 from operations import SCHEMA, SUM_SQL, deploy, format_owners, get_state_directory
-from support import Federation, check_condition, check_rows, check_success, wait_until
+from support import CommandResult, Federation, check_condition, check_rows, check_success, wait_until
 
 STANDBY_KEYS = 'standby_party = "d"\nreplacement_timeout_seconds = 10\n'
 RATES_SCHEMA = """CREATE TABLE t (id BIGINT NOT NULL, amount INTEGER);
@@ -40,8 +40,10 @@ def start_with_standby_party(federation: Federation, organizations: str = "abcd"
     wait_for_event(federation, "d/coordinator", "standby_party_ready")
 
 
-def check_answer(federation: Federation, query_file: str, expected: str, timeout_seconds: int) -> None:
-    arguments = ["run", query_file, "--format=csv", f"--timeout={timeout_seconds}"]
+def check_answer(
+    federation: Federation, query_file: str, expected: str, timeout_seconds: int, *options: str
+) -> None:
+    arguments = ["run", query_file, "--format=csv", f"--timeout={timeout_seconds}", *options]
     result = federation.run_command(*arguments, organization="b", timeout_seconds=timeout_seconds + 10)
     check_rows(result, [[expected]])
 
@@ -203,6 +205,12 @@ def case_sequencer_without_workers(federation: Federation) -> None:
     wait_for_event(federation, "a/coordinator", "party_replaced")
 
 
+def list_segments(federation: Federation, name: str) -> set[str]:
+    return {
+        path.name for path in get_state_directory(federation, f"{name}/worker1").glob("segments/*.parquet")
+    }
+
+
 def case_large_public_table_of_replaced_publisher(federation: Federation) -> None:
     """After its publisher's replacement, a query runs on the copies of a large public table."""
     start_federation(federation, RATES_SCHEMA, RATES_TABLES, "abcd", STANDBY_KEYS)
@@ -210,19 +218,86 @@ def case_large_public_table_of_replaced_publisher(federation: Federation) -> Non
     for owner in "bc":
         federation.load_table(owner, "t", "SELECT range AS id, 1 AS amount FROM range(300)")
     federation.approve_query(federation.write_file("weighted.sql", WEIGHTED_SQL), ["b", "c"])
-
-    def list_segments(name: str) -> set[str]:
-        return {
-            path.name
-            for path in get_state_directory(federation, f"{name}/worker1").glob("segments/*.parquet")
-        }
-
-    has_copies = wait_until(lambda: all(list_segments("a") <= list_segments(name) for name in "bcd"), 90)
+    has_copies = wait_until(
+        lambda: all(list_segments(federation, "a") <= list_segments(federation, name) for name in "bcd"), 90
+    )
     check_condition(has_copies, "copies of rates at the owners and the standby party", "a timeout")
     wait_for_event(federation, "d/coordinator", "standby_party_ready")
     federation.control_nodes("kill", "a")
     wait_for_event(federation, "b/coordinator", "party_replaced")
     check_answer(federation, "weighted.sql", "600", 90)
+
+
+def case_dated_public_table_of_replaced_publisher(federation: Federation) -> None:
+    """The successor supplies an earlier date of a large public table, also after the loss of its own copy."""
+    start_federation(federation, RATES_SCHEMA, RATES_TABLES, "abcd", STANDBY_KEYS)
+    for day in (1, 2):
+        select = f"SELECT range AS id, {day} AS rate FROM range(5000)"
+        federation.load_table("a", "rates", select, f"--as-of=2026-01-0{day}")
+        for owner in "bc":
+            select = "SELECT range AS id, 1 AS amount FROM range(300)"
+            federation.load_table(owner, "t", select, f"--as-of=2026-01-0{day}")
+    federation.approve_query(federation.write_file("weighted.sql", WEIGHTED_SQL), ["b", "c"])
+    has_copies = wait_until(
+        lambda: (
+            list_segments(federation, "a") <= list_segments(federation, "d")
+            and all(list_segments(federation, "a") & list_segments(federation, name) for name in "bc")
+        ),
+        60,
+    )
+    check_condition(has_copies, "copies of both dates at the standby party", "a timeout")
+    wait_for_event(federation, "d/coordinator", "standby_party_ready")
+    federation.control_nodes("kill", "a")
+    wait_for_event(federation, "b/coordinator", "party_replaced")
+    check_answer(federation, "weighted.sql", "300", 90, "--as-of=2026-01-01")
+    federation.control_nodes("wipe", "d/worker1")
+    check_answer(federation, "weighted.sql", "600", 90, "--as-of=2026-01-02")
+
+
+def check_purge_after_replacement(federation: Federation, replaced_party: str) -> None:
+    """The recipient e returns from a backup that precedes both, and at first reaches only that party."""
+    path = federation.directory / federation.write_policy(SCHEMA, format_owners("b"), "abcde")
+    path.write_text(STANDBY_KEYS + path.read_text().replace('recipients = ["a"]', 'recipients = ["e"]'))
+    options = [f"--federation={path}", "--workers=1", "--threads=1", "--memory-mib=512"]
+    check_success(federation.run_command("dev", "up", *options), "`dev up`")
+    federation.load_table("b", "t", "SELECT 7 AS amount")
+    federation.approve_query(federation.write_file("sum.sql", SUM_SQL), ["b"])
+    check_rows(federation.run_query("sum.sql", "--batch-id=night", "--as=e"), [["7"]])
+    wait_for_event(federation, "d/coordinator", "standby_party_ready")
+    directory, backup = get_state_directory(federation, "e/coordinator"), federation.directory / "backup"
+    federation.control_nodes("kill", "e/coordinator")
+    shutil.copytree(directory, backup)
+    others = ",".join(sorted(set("abcd") - {replaced_party}))
+    federation.control_nodes("partition", replaced_party, others)
+
+    def fetch_answer(timeout_seconds: int) -> CommandResult:
+        options = ["--format=csv", f"--timeout={timeout_seconds}"]
+        return federation.run_command("fetch", "night", *options, organization="e")
+
+    federation.control_nodes("restart", "e/coordinator")
+    check_rows(fetch_answer(90), [["7"]])
+    wait_for_event(federation, "e/coordinator", "party_replaced")
+    check_success(federation.run_command("purge", "night", "--timeout=90", organization="e"), "`purge`")
+    federation.control_nodes("kill", "e/coordinator")
+    shutil.rmtree(directory)
+    shutil.copytree(backup, directory)
+    federation.control_nodes("partition", "e", others)
+    federation.control_nodes("restart", "e/coordinator")
+    result = fetch_answer(12)
+    check_condition(result.exit_code, "no purged answer", result)
+    federation.control_nodes("heal")
+    result = fetch_answer(90)
+    check_condition("purged" in result.output, "a purged batch", result)
+
+
+def case_purged_answer_beside_replaced_party(federation: Federation) -> None:
+    """A replaced party alone cannot confirm that an answer is not purged."""
+    check_purge_after_replacement(federation, "c")
+
+
+def case_purged_answer_beside_replaced_sequencer(federation: Federation) -> None:
+    """Nor does a coordinator count as caught up by the log of a replaced sequencer."""
+    check_purge_after_replacement(federation, "a")
 
 
 def case_replaced_party_is_last_index_builder(federation: Federation) -> None:

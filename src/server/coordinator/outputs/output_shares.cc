@@ -96,13 +96,14 @@ OutputShares::OutputShares(const CoordinatorContext& context, LedgerMarks& marks
       store_(context, "outputs"),
       error_classes_(context.state_directory / "error_classes", context.file_system),
       unchecked_batches_(context.log) {
+  if (context.FindParty(context.organization) || context.organization == context.federation.standby_party)
+    ServePurgeStates(context);
   if (!party_) return;
   context.transport.RegisterHandler(kRepairOutput.type, [this](const Request& request) {
     return ExtractRepairComponent(request.peer.organization,
                                   ConvertBody<OutputRequest>(DecodeBody(request.payload)));
   });
   if (!context.FindParty(context.organization)) return;
-  ServePurgeStates(context);
   for (std::string& key : store_.ListKeys()) unchecked_keys_.insert(std::move(key));
   context.transport.RegisterHandler(kReleaseOutput.type, [this](const Request& request) {
     return ReleaseOutput(request.peer.organization, ConvertBody<OutputRequest>(DecodeBody(request.payload)));

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <array>
+#include <vector>
 
 #include "common/threads.h"
 #include "server/coordinator/outputs/release_protocol.h"
@@ -43,15 +43,21 @@ void ServePurgeStates(const CoordinatorContext& context) {
   context.transport.RegisterHandler(kGetPurgeState.type, [&context](const Request& request) {
     const auto batch = context.FindBatch(ConvertBody<std::string>(DecodeBody(request.payload)));
     const bool is_known = batch && batch->record->recipient == request.peer.organization;
-    return EncodeBody(is_known ? PurgeState{batch->storage_key, batch->is_purged} : PurgeState{});
+    const bool may_be_replaced = !context.federation.standby_party.empty() && !context.federation.replacement;
+    return EncodeBody(is_known ? PurgeState{batch->storage_key, batch->is_purged, may_be_replaced}
+                               : PurgeState{});
   });
 }
 
 bool ConfirmNotPurged(const CoordinatorContext& context, const LoggedBatch& batch) {
   constexpr std::chrono::seconds kResponseTimeout{2};
-  std::array<PurgeState, 3> states;
+  const Federation& federation = context.federation;
+  std::vector<std::string> parties(federation.computing_parties.begin(), federation.computing_parties.end());
+  if (!federation.standby_party.empty() && !federation.replacement)
+    parties.push_back(federation.standby_party);
+  std::vector<PurgeState> states(parties.size());
   RunInParallel(states.size(), [&](size_t index) {
-    const std::string& party = context.federation.computing_parties[index];
+    const std::string& party = parties[index];
     try {
       if (party == context.organization) return;
       states[index] = CallMethod(context.transport, context.GetCoordinatorEndpoint(party), kGetPurgeState,
@@ -60,8 +66,10 @@ bool ConfirmNotPurged(const CoordinatorContext& context, const LoggedBatch& batc
       spdlog::debug("event=purge_state_unavailable party={} cause={:?}", party, error.what());
     }
   });
-  return std::ranges::count(states, batch.storage_key, &PurgeState::storage_key) > 0 &&
-         std::ranges::none_of(states, &PurgeState::is_purged);
+  if (std::ranges::any_of(states, &PurgeState::is_purged)) return false;
+  std::erase_if(states, [&](const PurgeState& state) { return state.storage_key != batch.storage_key; });
+  // Only present parties answer after a replacement.
+  return states.size() >= 2 || (states.size() == 1 && (federation.replacement || !states[0].may_be_replaced));
 }
 
 }  // namespace tercet

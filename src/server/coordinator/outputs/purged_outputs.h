@@ -30,7 +30,8 @@ class PurgeableStore : public ChecksummedStore {
 // Registers the handler of kGetPurgeState, which tells a batch's recipient alone.
 void ServePurgeStates(const CoordinatorContext& context);
 // For a coordinator whose disk may be older than a purge, which all three parties would have logged: whether
-// another party knows `batch`, and none that responds has logged its purge.
+// another party knows `batch`, and none that responds has logged its purge. One that may have
+// been replaced, and so lack later purges, needs the confirmation of a second party or of the standby party.
 bool ConfirmNotPurged(const CoordinatorContext& context, const LoggedBatch& batch);
 
 }  // namespace tercet

@@ -90,8 +90,9 @@ inline constexpr Method<OutputRequest, NoBody> kConfirmOverflow{{.name = "output
 struct PurgeState {
   std::string storage_key;  // empty if the batch is unknown
   bool is_purged = false;
+  bool may_be_replaced = false;  // a standby party exists, and the responder knows of no replacement
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PurgeState, storage_key, is_purged)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PurgeState, storage_key, is_purged, may_be_replaced)
 inline constexpr Method<std::string, PurgeState> kGetPurgeState{{.name = "output.get_purge_state",
                                                                  .sender_roles = {Role::kCoordinator},
                                                                  .request_class = EgressClass::kControl,

@@ -25,15 +25,40 @@ constexpr Method<std::string, SegmentLocations> kLocatePublicSegments{
      .request_class = EgressClass::kControl,
      .response_class = EgressClass::kControl}};
 
-SegmentLocations LocateSegments(const CoordinatorContext& context, const SnapshotReplicas& replicas,
-                                const std::string& snapshot_id) {
-  const std::shared_ptr<const SnapshotRecord> record = context.log.ReadState([&](const LogState& state) {
-    const std::optional<uint64_t> version = state.FindSnapshotVersion(context.organization, snapshot_id);
-    return version ? state.GetSnapshots().at(*version).record : nullptr;
+std::set<std::string> ListOwnSegmentIds(const CoordinatorContext& context, SnapshotReplicas& replicas) {
+  std::vector<LoggedSnapshot> snapshots;
+  context.log.ReadState([&](const LogState& state) {
+    for (const auto& [version, snapshot] : state.GetSnapshots()) {
+      if (snapshot.owner == context.organization && !snapshot.is_dropped && !snapshot.record->IsPublic())
+        snapshots.push_back(snapshot);
+    }
   });
+  std::set<std::string> segment_ids;
+  for (const LoggedSnapshot& snapshot : snapshots)
+    segment_ids.merge(ListSegmentIds(replicas.LoadList(snapshot).snapshot));
+  return segment_ids;
+}
+
+SegmentLocations LocateSegments(const CoordinatorContext& context, SnapshotReplicas& replicas,
+                                const std::string& snapshot_id) {
+  const auto find_record = [&](const std::string& publisher) {
+    return context.log.ReadState([&](const LogState& state) {
+      const std::optional<uint64_t> version = state.FindSnapshotVersion(publisher, snapshot_id);
+      return version ? state.GetSnapshots().at(*version).record : nullptr;
+    });
+  };
+  std::shared_ptr<const SnapshotRecord> record = find_record(context.organization);
+  const bool is_own = record != nullptr;
+  if (!is_own && context.federation.replacement)
+    record = find_record(context.federation.replacement->replaced_party);
   if (!record || !record->public_segments) throw EnvironmentError("there is no such public snapshot");
-  const std::vector<Segment> segments = ListSegments(ParseSnapshot(record->public_segments->segment_list));
-  SegmentLocations locations{.is_lost = replicas.GetHealth().lost_snapshot_ids.contains(snapshot_id)};
+  std::vector<Segment> segments = ListSegments(ParseSnapshot(record->public_segments->segment_list));
+  if (!is_own) {
+    const std::set<std::string> private_ids = ListOwnSegmentIds(context, replicas);
+    std::erase_if(segments, [&](const Segment& segment) { return private_ids.contains(segment.id); });
+  }
+  SegmentLocations locations{.is_lost =
+                                 is_own && replicas.GetHealth().lost_snapshot_ids.contains(snapshot_id)};
   for (const WorkerStatus& worker : context.runtime.ListWorkers()) {
     std::set<std::string> segment_ids;
     for (const Segment& segment : segments) {
@@ -51,9 +76,51 @@ SegmentLocations LocateSegments(const CoordinatorContext& context, const Snapsho
   return locations;
 }
 
+// The publisher. If it has been replaced, also its successor and then the other organizations.
+std::vector<std::string> ListHolders(const CoordinatorContext& context, const std::string& publisher) {
+  const std::optional<PartyReplacement>& replacement = context.federation.replacement;
+  if (!replacement || replacement->replaced_party != publisher) return {publisher};
+  std::vector<std::string> holders = {publisher, replacement->successor};
+  for (const auto& [name, organization] : context.federation.organizations) {
+    if (name != publisher && name != replacement->successor) holders.push_back(name);
+  }
+  std::erase(holders, context.organization);
+  return holders;
+}
+
+using SegmentSources = std::map<std::string, std::vector<SegmentCopy>>;  // by segment ID
+
+// std::nullopt if the publisher has lost one of `segment_ids`, and no other holder supplies it. Otherwise a
+// missing one throws EnvironmentError.
+std::optional<SegmentSources> FindSources(const CoordinatorContext& context, const LoggedSnapshot& snapshot,
+                                          std::set<std::string> segment_ids) {
+  SegmentSources sources;
+  bool is_lost = false;
+  std::string cause =
+      fmt::format("waiting for a worker of {} that has table {}", snapshot.owner, snapshot.record->table);
+  for (const std::string& holder : ListHolders(context, snapshot.owner)) {
+    try {
+      const SegmentLocations locations =
+          CallMethod(context.transport, context.GetCoordinatorEndpoint(holder), kLocatePublicSegments,
+                     snapshot.record->snapshot_id, {kCallTimeout, context.stop_token});
+      is_lost |= locations.is_lost;
+      for (const auto& [segment_id, addresses] : locations.addresses) {
+        if (segment_ids.erase(segment_id) == 0) continue;
+        for (const std::string& address : addresses)
+          sources[segment_id].push_back({segment_id, GetSegmentFile(address, segment_id), holder});
+      }
+    } catch (const EnvironmentError& error) {
+      if (holder == snapshot.owner) cause = error.what();
+    }
+    if (segment_ids.empty()) return sources;
+  }
+  if (is_lost) return std::nullopt;
+  throw EnvironmentError(cause);
+}
+
 }  // namespace
 
-void ServePublicSegments(const CoordinatorContext& context, const SnapshotReplicas& replicas) {
+void ServePublicSegments(const CoordinatorContext& context, SnapshotReplicas& replicas) {
   ServeMethod(context.transport, kLocatePublicSegments,
               [&](const std::string& snapshot_id) { return LocateSegments(context, replicas, snapshot_id); });
 }
@@ -76,23 +143,15 @@ bool FetchPublicSegments(const CoordinatorContext& context, const LoggedSnapshot
     }
   }
   if (missing.empty()) return true;
-  const SegmentLocations locations =
-      CallMethod(context.transport, context.GetCoordinatorEndpoint(snapshot.owner), kLocatePublicSegments,
-                 snapshot.record->snapshot_id, {kCallTimeout, context.stop_token});
-  for (const auto& [rank, segment_id] : missing) {
-    if (locations.addresses.contains(segment_id)) continue;
-    if (locations.is_lost) return false;
-    throw EnvironmentError(
-        fmt::format("waiting for a worker of {} that has table {}", snapshot.owner, snapshot.record->table));
-  }
+  std::set<std::string> missing_ids;
+  for (const auto& [rank, segment_id] : missing) missing_ids.insert(segment_id);
+  const std::optional<SegmentSources> sources = FindSources(context, snapshot, std::move(missing_ids));
+  if (!sources) return false;
   if (workers.empty()) throw EnvironmentError("waiting for a worker of " + context.organization);
   const auto copy_segment = [&](size_t index) {
     const auto& [rank, segment_id] = missing[index];
-    std::vector<SegmentCopy> sources;
-    for (const std::string& address : locations.addresses.at(segment_id))
-      sources.push_back({segment_id, GetSegmentFile(address, segment_id), snapshot.owner});
     std::vector<WorkerAddress> targets = OrderTargets(rank, workers);
-    const WorkerAddress holder = StoreReplicas(context, sources, targets, 1).front();
+    const WorkerAddress holder = StoreReplicas(context, sources->at(segment_id), targets, 1).front();
     std::erase_if(targets, [&](const WorkerAddress& worker) { return worker.name == holder.name; });
     try {
       StoreReplicas(context, {{segment_id, GetSegmentFile(holder.address, segment_id)}}, targets,

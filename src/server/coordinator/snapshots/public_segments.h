@@ -1,7 +1,9 @@
 // Copies the segments of a large public table from its publisher's workers to another organization's.
 //
 // Only the publisher serves them, and only those of a snapshot that it logged as public, so no other
-// organization's record can make a private segment readable. The receiver checks the logged hashes.
+// organization's record can make a private segment readable. The exception is a replaced computing party,
+// whose segments every holder serves, apart from those of the holder's own snapshots. The receiver checks the
+// logged hashes.
 #pragma once
 
 #include <vector>
@@ -12,8 +14,8 @@ namespace tercet {
 
 class SnapshotReplicas;
 
-// Registers the publisher's handler.
-void ServePublicSegments(const CoordinatorContext& context, const SnapshotReplicas& replicas);
+// Registers the holder's handler.
+void ServePublicSegments(const CoordinatorContext& context, SnapshotReplicas& replicas);
 
 // Stores each segment of another organization's `snapshot` that none of `inventories` has. Returns false if
 // the publisher has lost one of them. Throws EnvironmentError while the publisher is unavailable.

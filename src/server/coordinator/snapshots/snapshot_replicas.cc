@@ -330,14 +330,19 @@ std::vector<LoggedSnapshot> SnapshotReplicas::ListLiveSnapshots() const {
   const std::optional<PartyReplacement>& replacement = context_.federation.replacement;
   const bool is_successor =
       context_.organization == (replacement ? replacement->successor : context_.federation.standby_party);
+  // It keeps every version of such a party, which `--as-of` may select once that party is lost.
+  const auto is_replaceable = [&](const std::string& publisher) {
+    return replacement ? publisher == replacement->replaced_party : context_.FindParty(publisher).has_value();
+  };
   SnapshotVersions latest_versions = SelectVersions(context_);
   return context_.log.ReadState([&](const LogState& state) {
     std::vector<LoggedSnapshot> snapshots;
     for (const auto& [version, snapshot] : state.GetSnapshots()) {
       if (snapshot.is_dropped || snapshot.record->public_rows) continue;
-      const bool may_be_read = (is_owner || is_successor) && snapshot.record->public_segments &&
-                               (latest_versions[snapshot.record->table][snapshot.owner] == version ||
-                                state.FindPinningBatch(version));
+      const bool may_be_read =
+          (is_owner || is_successor) && snapshot.record->public_segments &&
+          (latest_versions[snapshot.record->table][snapshot.owner] == version ||
+           state.FindPinningBatch(version) || (is_successor && is_replaceable(snapshot.owner)));
       if (snapshot.owner == context_.organization || may_be_read) snapshots.push_back(snapshot);
     }
     return snapshots;

@@ -53,6 +53,25 @@ def case_corrupt_ledger_registry_is_repaired(federation: Federation) -> None:
     check_repair_at_start(federation, "ledger_registry/version1.value")
 
 
+def case_doctor_verifies_both_ledgers(federation: Federation) -> None:
+    """After a healthy `doctor`, each coordinator's ledger is intact, also if a sector went bad while it ran."""
+    active, passive = pairs.start_with_report(federation)
+    pairs.run_batch(federation, "night")
+    for node in (passive, active):
+        pairs.wait_for_pair(federation)
+        path = pairs.get_state_directory(federation, node) / "egress.ledger"
+        content = path.read_bytes()
+        offset = content.index(b"output_shares")
+        with open(path, "r+b") as file:
+            file.seek(offset)
+            file.write(bytes(8))
+        pairs.wait_for_pair(federation)
+        check_condition(path.read_bytes().startswith(content), f"the repair of {path}", "a damaged ledger")
+    federation.control_nodes("wipe", active)
+    pairs.wait_for_pair(federation)
+    check_complete_audit(federation, "night")
+
+
 def check_newer_disk_serves(federation: Federation, removes_version: bool) -> None:
     active, passive = pairs.start_with_report(federation)
     federation.control_nodes("kill", passive)
