@@ -10,6 +10,7 @@
 #include "net/address.h"
 #include "net/sockets.h"
 #include "server/api/node_report.h"
+#include "server/failover/disk_failure.h"
 #include "server/failover/mirror_receiver.h"
 #include "server/failover/mirrored_file_system.h"
 #include "server/failover/mirrored_files.h"
@@ -22,6 +23,7 @@ namespace {
 
 constexpr std::chrono::milliseconds kTermCheckInterval{50};
 constexpr std::chrono::seconds kStartRetryInterval{1};
+constexpr std::chrono::seconds kDiskCheckInterval{1};
 
 size_t GetVoterIndex(const NodeConfig& config) {
   if (config.role == Role::kWorker) return kWitnessIndex;
@@ -162,9 +164,17 @@ class VotingNode : public Node {
     options.report_restart_failure = [&] { has_restart_failed = true; };
     try {
       const std::unique_ptr<Node> services = start_services_(config_, options);
+      std::chrono::steady_clock::time_point disk_check_time;
       while (!leadership.GetEndToken().stop_requested() && !has_restart_failed &&
-             SleepFor(kTermCheckInterval, stop_token))
-        continue;
+             SleepFor(kTermCheckInterval, stop_token)) {
+        if (std::chrono::steady_clock::now() < disk_check_time) continue;
+        disk_check_time = std::chrono::steady_clock::now() + kDiskCheckInterval;
+        // A renewal of the lease writes nothing, so it outlasts the disk.
+        const std::optional<std::string> failure = FindDiskFailure(config_.state_directory);
+        if (!failure || !leadership.TryResign()) continue;
+        spdlog::error("event=disk_failed cause={:?}", *failure);
+        has_resigned_ = true;
+      }
     } catch (const std::exception& error) {
       spdlog::error("event=takeover_failed cause={:?}", error.what());
     }

@@ -231,17 +231,22 @@ def case_large_public_table_of_replaced_publisher(federation: Federation) -> Non
 def case_dated_public_table_of_replaced_publisher(federation: Federation) -> None:
     """The successor supplies an earlier date of a large public table, also after the loss of its own copy."""
     start_federation(federation, RATES_SCHEMA, RATES_TABLES, "abcd", STANDBY_KEYS)
-    for day in (1, 2):
-        select = f"SELECT range AS id, {day} AS rate FROM range(5000)"
-        federation.load_table("a", "rates", select, f"--as-of=2026-01-0{day}")
-        for owner in "bc":
-            select = "SELECT range AS id, 1 AS amount FROM range(300)"
-            federation.load_table(owner, "t", select, f"--as-of=2026-01-0{day}")
+    federation.load_table(
+        "a", "rates", "SELECT range AS id, 1 AS rate FROM range(5000)", "--as-of=2026-01-01"
+    )
+    for owner in "bc":
+        select = "SELECT range AS id, 1 AS amount FROM range(300)"
+        federation.load_table(owner, "t", select, "--as-of=2026-01-01")
     federation.approve_query(federation.write_file("weighted.sql", WEIGHTED_SQL), ["b", "c"])
+    first_segments = list_segments(federation, "a")
+    federation.load_table(
+        "a", "rates", "SELECT range AS id, 2 AS rate FROM range(5000)", "--as-of=2026-01-02"
+    )
+    later_segments = list_segments(federation, "a") - first_segments
     has_copies = wait_until(
         lambda: (
             list_segments(federation, "a") <= list_segments(federation, "d")
-            and all(list_segments(federation, "a") & list_segments(federation, name) for name in "bc")
+            and all(later_segments <= list_segments(federation, name) for name in "bc")
         ),
         60,
     )
@@ -251,7 +256,7 @@ def case_dated_public_table_of_replaced_publisher(federation: Federation) -> Non
     wait_for_event(federation, "b/coordinator", "party_replaced")
     check_answer(federation, "weighted.sql", "300", 90, "--as-of=2026-01-01")
     federation.control_nodes("wipe", "d/worker1")
-    check_answer(federation, "weighted.sql", "600", 90, "--as-of=2026-01-02")
+    check_answer(federation, "weighted.sql", "600", 90)
 
 
 def check_purge_after_replacement(federation: Federation, replaced_party: str) -> None:

@@ -7,6 +7,7 @@ import time
 from collections.abc import Iterator
 
 import standby_disks as pairs
+from disk_faults import trace_node
 from support import Federation, check_condition, check_success, wait_until
 
 
@@ -54,7 +55,7 @@ def case_corrupt_ledger_registry_is_repaired(federation: Federation) -> None:
 
 
 def case_doctor_verifies_both_ledgers(federation: Federation) -> None:
-    """After a healthy `doctor`, each coordinator's ledger is intact, also if a sector went bad while it ran."""
+    """After a healthy `doctor`, both ledgers are intact, also if a sector went bad while they were in use."""
     active, passive = pairs.start_with_report(federation)
     pairs.run_batch(federation, "night")
     for node in (passive, active):
@@ -70,6 +71,19 @@ def case_doctor_verifies_both_ledgers(federation: Federation) -> None:
     federation.control_nodes("wipe", active)
     pairs.wait_for_pair(federation)
     check_complete_audit(federation, "night")
+
+
+def case_takeover_after_disk_failure(federation: Federation) -> None:
+    """The standby takes over from a running coordinator whose disk returns EIO."""
+    active, passive = pairs.start_with_report(federation)
+    pairs.run_batch(federation, "first")
+    pairs.wait_for_pair(federation)
+    offset = len(pairs.read_log(federation, passive))
+    with trace_node(federation, active, "-e", "inject=openat,pwrite64,fsync,fdatasync:error=EIO"):
+        pairs.run_batch(federation, "second")
+    log_text = pairs.read_log(federation, passive)[offset:]
+    check_condition("event=coordinator_active" in log_text, f"a takeover by {passive}", log_text)
+    check_complete_audit(federation, "first", "second")
 
 
 def check_newer_disk_serves(federation: Federation, removes_version: bool) -> None:
