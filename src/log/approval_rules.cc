@@ -72,8 +72,11 @@ class ApprovalCheck {
     const auto has_same_answer = [&](const QueryRun& run) { return IsRepeatedBy(run, batch_, query_); };
     if (std::ranges::any_of(runs, has_same_answer)) return std::nullopt;
     if (Objection objection = CheckSupersededVersions()) return objection;
-    if (Objection objection = CheckRecipientInputs(runs)) return objection;
-    return CheckFixedInputs();
+    Objection second_answer = CheckRecipientInputs(runs);
+    if (second_answer && !IsRedelivered(runs.back())) return second_answer;
+    // This objection would also apply to other rows of the owner.
+    Objection changed_table = CheckFixedInputs();
+    return changed_table ? changed_table : second_answer;
   }
 
  private:
@@ -241,19 +244,68 @@ class ApprovalCheck {
             (approval_.query.consents_to_changed_inputs && !IsConsentUsed(state_, batch_, approval_)));
   }
 
+  // Whether the approving owner has delivered the private rows that `run` read again.
+  bool IsRedelivered(const QueryRun& run) const {
+    return std::ranges::any_of(SelectInputs(batch_, query_, approval_.owner), [&](const auto& input) {
+      const uint64_t version = input.second.at(approval_.owner);
+      return !state_.GetSnapshots().at(version).record->IsPublic() &&
+             FindVersion(run.batch->record->versions, input.first, approval_.owner) != version;
+    });
+  }
+
+  // Whether `table` is public and has as many rows as in `run`, as a table of rates has on each date.
+  bool KeepsPublicRowCount(const QueryRun& run, const std::string& table,
+                           const std::string& publisher) const {
+    const std::optional<uint64_t> version = FindVersion(batch_.versions, table, publisher);
+    const std::optional<uint64_t> earlier_version =
+        FindVersion(run.batch->record->versions, table, publisher);
+    if (!version || !earlier_version) return false;
+    const SnapshotRecord& record = *state_.GetSnapshots().at(*version).record;
+    return record.IsPublic() &&
+           record.manifest.row_bound == state_.GetSnapshots().at(*earlier_version).record->manifest.row_bound;
+  }
+
+  // Whether the owner has delivered the rows of `runs` again, and one of them differs only as any night does
+  // from the next: by deliveries of equal rows, and on a new business date by that date as an argument and by
+  // public values. A controller can construct rows with an equal content ID, so each delivery permits one
+  // such run.
+  bool IsRoutineRedelivery(const std::vector<QueryRun>& runs) const {
+    const std::string& date = batch_.business_date;
+    const bool is_new_date = !date.empty() && std::ranges::none_of(runs, [&](const QueryRun& run) {
+      return run.batch->record->business_date == date;
+    });
+    const auto is_routine = [&](const QueryRun& run) {
+      auto arguments = run.GetQuery().arguments;
+      for (const auto& [name, value] : query_.arguments) {
+        if (is_new_date && value == date) arguments[name] = value;
+      }
+      return arguments == query_.arguments &&
+             std::ranges::all_of(
+                 ListChangedParts(state_, run, batch_, query_, approval_.owner), [&](const auto& part) {
+                   return HasEqualContentId(state_, batch_, *run.batch->record, part.first, part.second) ||
+                          (is_new_date && KeepsPublicRowCount(run, part.first, part.second));
+                 });
+    };
+    return std::ranges::all_of(runs, std::bind_front(&ApprovalCheck::IsRedelivered, this)) &&
+           std::ranges::any_of(runs, is_routine);
+  }
+
   Objection CheckRecipientInputs(const std::vector<QueryRun>& runs) const {
     const auto has_equal_inputs = [&](const QueryRun& run) { return ListChanges(run).empty(); };
     if (runs.empty() || approval_.terms.allows_changed_inputs ||
-        std::ranges::any_of(runs, has_equal_inputs) || IsFirstStaleRun(runs) ||
+        std::ranges::any_of(runs, has_equal_inputs) || IsFirstStaleRun(runs) || IsRoutineRedelivery(runs) ||
         IsApprovedSince(runs.back())) {
       return std::nullopt;
     }
     const auto changes = ListChanges(runs.back());
     return fmt::format(
         "for a second answer on the same snapshots: batch {} ran it with {}, which {} controls; each must "
-        "add new snapshots, or consent by running `tercet approve` again",
+        "add new snapshots, or consent by running `tercet approve` again{}",
         runs.back().batch->record->batch_id, fmt::join(std::views::keys(changes), " and "),
-        changes.front().second);
+        changes.front().second,
+        IsRedelivered(runs.back()) ? " (a delivery of the same rows is no new snapshot; pass "
+                                     "--allow-changed-inputs for a table that rarely changes)"
+                                   : "");
   }
 
   // A repetition is always permitted, so it must not make an earlier input the current one again.

@@ -31,6 +31,15 @@ bool HasEqualRows(const LogState& state, const BatchRecord& batch, const BatchRe
   return find_content(batch) == find_content(earlier);
 }
 
+bool HasEqualContentId(const LogState& state, const BatchRecord& batch, const BatchRecord& earlier,
+                       const std::string& table, const std::string& owner) {
+  const std::optional<uint64_t> version = FindVersion(batch.versions, table, owner);
+  const std::optional<uint64_t> earlier_version = FindVersion(earlier.versions, table, owner);
+  return version && earlier_version &&
+         state.GetSnapshots().at(*version).first_equal_version ==
+             state.GetSnapshots().at(*earlier_version).first_equal_version;
+}
+
 std::map<std::string, std::string> ListChangedParts(const LogState& state, const QueryRun& run,
                                                     const BatchRecord& batch, const BatchQuery& query,
                                                     const std::string& ignored_owner) {

@@ -13,7 +13,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PublicSegments, segment_list, statistics)
 // With defaults, because older records lack the later fields.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SnapshotRecord, snapshot_id, policy_hash, table, manifest,
                                                 public_rows, base_index, column_names, key_names,
-                                                public_segments, business_date, kept_version)
+                                                public_segments, business_date, kept_version, content_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DeliveryRecord, snapshots)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CompactionRecord, snapshot_id, list_id, is_reversal)
 inline void to_json(nlohmann::json& json, const DropRecord& record) {

@@ -40,7 +40,7 @@ struct PublicSegments {
 
 // A new version of the author's part of a table.
 struct SnapshotRecord {
-  std::string snapshot_id;  // random: no content hash is published (I2)
+  std::string snapshot_id;  // random
   std::string policy_hash;  // of the declarations against which the data was validated
   std::string table;
   Manifest manifest;
@@ -52,6 +52,9 @@ struct SnapshotRecord {
   std::optional<PublicSegments> public_segments;  // of a large public table
   std::string business_date;                      // YYYY-MM-DD, or empty
   uint64_t kept_version = 0;                      // of the snapshot whose rows it keeps; 0 if there is none
+  // Equal in the author's snapshots of a private table that have equal rows (snapshots/content_id.h). May be
+  // empty.
+  std::string content_id;
 
   bool IsPublic() const { return public_rows || public_segments; }
 };

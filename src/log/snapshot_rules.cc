@@ -62,11 +62,11 @@ void LogState::ApplyRecord(const LogEntry& entry, DeliveryRecord record) {
     RecordPolicyUse(snapshot.policy_hash);
     live_versions_[{snapshot.table, owner}].insert(version);
     delivery_orders_[{snapshot.table, owner}].AddSnapshot(version, snapshot.business_date);
-    const uint64_t content_version =
-        snapshot.IsPublic()
-            ? content_versions_.try_emplace({{snapshot.table, owner}, HashPublicRows(snapshot)}, version)
-                  .first->second
-            : version;
+    const std::string content_id = snapshot.IsPublic() ? HashPublicRows(snapshot) : snapshot.content_id;
+    const uint64_t first_equal_version =
+        content_id.empty()
+            ? version
+            : content_versions_.try_emplace({{snapshot.table, owner}, content_id}, version).first->second;
     const auto shared_record = std::make_shared<const SnapshotRecord>(std::move(snapshot));
     snapshots_[version] = {.owner = owner,
                            .unix_time = entry.unix_time,
@@ -75,7 +75,8 @@ void LogState::ApplyRecord(const LogEntry& entry, DeliveryRecord record) {
                            .list_id = shared_record->snapshot_id,
                            .policy_hashes = {shared_record->policy_hash},
                            .format = format_,
-                           .content_version = content_version};
+                           .content_version = shared_record->IsPublic() ? first_equal_version : version,
+                           .first_equal_version = first_equal_version};
   }
 }
 

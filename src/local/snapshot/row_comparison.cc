@@ -65,6 +65,26 @@ bool HasNewDate(const SourceFile& file, const Snapshot& base) {
   });
 }
 
+TaskSummary HashRowsOfDates(TaskDatabase& database, const SnapshotTaskContext& context,
+                            const std::vector<std::string>& items) {
+  const SnapshotSpecification& specification = context.specification;
+  std::vector<std::string> conditions;
+  for (const auto& [column, dates] : specification.request.hashed_dates) {
+    for (const int64_t date : dates) {
+      conditions.push_back(
+          fmt::format("{} = {}", GetPositionalName(column),
+                      FormatLiteral(BigInt(date), specification.rules.table.columns.at(column).type)));
+    }
+  }
+  ResultStream stream = database.GetConnection().StreamQuery(
+      fmt::format("SELECT {} FROM {} WHERE {}", JoinSql(items), context.FormatSegmentRows(),
+                  JoinSql(conditions, " OR ")));
+  TaskSummary summary;
+  while (const std::optional<ResultBatch> batch = stream.ReadBatch())
+    summary.row_hashes[0] += HashRows(*batch, items.size());
+  return summary;
+}
+
 }  // namespace
 
 TaskSummary RunHashTask(TaskDatabase& database, const SnapshotTaskContext& context) {
@@ -72,6 +92,7 @@ TaskSummary RunHashTask(TaskDatabase& database, const SnapshotTaskContext& conte
   std::vector<Bundle> bundles(specification.key_task_count);
   std::vector<std::string> items(specification.columns.size());
   std::ranges::transform(specification.columns, items.begin(), &TaskColumn::sql);
+  if (!specification.request.hashed_dates.empty()) return HashRowsOfDates(database, context, items);
   context.VisitSources(database, [&](const SourceRows& source) {
     const std::string section = source.range != nullptr ? GetFileSection(source.range->file) : kBaseSection;
     ResultStream stream =
@@ -125,6 +146,16 @@ std::optional<std::string> FindContainedFile(const Catalog& catalog, SnapshotReq
     contained_row_count += file.row_count;
   }
   return 100 * contained_row_count > kMaxRecurringRowPercent * total_row_count ? first_path : std::nullopt;
+}
+
+uint64_t HashReplacedRows(const Catalog& catalog, SnapshotRequest request, const SnapshotJobRunner& run_job) {
+  if (!request.base || request.replaced_dates.empty() || CountSnapshotRows(*request.base) == 0) return 0;
+  request.files.clear();
+  request.hashed_dates = std::exchange(request.replaced_dates, {});
+  uint64_t hash = 0;
+  for (const TaskSummary& summary : run_job(std::make_shared<const SnapshotJob>(catalog, request)))
+    hash += SumRowHashes(summary.row_hashes);
+  return hash;
 }
 
 }  // namespace tercet

@@ -1,4 +1,4 @@
-// Finds a file whose rows a snapshot has already, by a job that reads the snapshot's segments.
+// Compares a delivery with the rows that a snapshot has already, by jobs that read the snapshot's segments.
 #pragma once
 
 #include <optional>
@@ -13,5 +13,8 @@ namespace tercet {
 // Rows are compared by 64-bit hashes. No job runs if each file has a date outside the base's range.
 std::optional<std::string> FindContainedFile(const Catalog& catalog, SnapshotRequest request,
                                              const SnapshotJobRunner& run_job);
+
+// HashRows of the rows of `request.base` that `request` replaces. No job runs without replaced_dates.
+uint64_t HashReplacedRows(const Catalog& catalog, SnapshotRequest request, const SnapshotJobRunner& run_job);
 
 }  // namespace tercet

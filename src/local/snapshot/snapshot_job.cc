@@ -46,8 +46,8 @@ void ResolveSegmentInputs(std::vector<std::filesystem::path>& inputs,
 
 struct SnapshotJob::State {
   State(const Catalog& catalog, SnapshotRequest request) : specification(catalog, std::move(request)) {
-    if (!specification.request.suspects.empty()) {
-      AddSourceTasks(kSearch);
+    if (!specification.request.suspects.empty() || !specification.request.hashed_dates.empty()) {
+      AddSourceTasks(specification.request.suspects.empty() ? kHash : kSearch);
       for (size_t task = 0; task < tasks.size(); ++task) results.push_back({{task, kSummaryOutput}});
       return;
     }

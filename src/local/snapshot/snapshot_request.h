@@ -29,6 +29,8 @@ struct SnapshotRequest {
   SuspectFingerprints suspects;
   // The job only finds the `files` that have a row which `base` lacks, or has less often.
   bool compares_rows = false;
+  // If there are any, the job only hashes the rows of `base` that have one of these dates.
+  DatesByColumn hashed_dates;
 };
 
 struct ManifestFloors {

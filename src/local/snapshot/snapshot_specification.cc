@@ -141,7 +141,7 @@ SnapshotSpecification::SnapshotSpecification(const Catalog& catalog, SnapshotReq
   bucket_count = SharesSegments() ? request.base->buckets.size() : ChooseSnapshotBucketCount(*this);
   for (const ColumnDefinition& column : rules.table.columns)
     columns.push_back({FormatStoredValue(GetPositionalName(columns.size()), column.type), column.type});
-  if (!request.compares_rows) AddKeyChecks(*this);
+  if (!request.compares_rows && request.hashed_dates.empty()) AddKeyChecks(*this);
   for (KeyCheck& check : key_checks) std::ranges::sort(check.columns);
   if (key_checks.empty() && !request.compares_rows) return;
   const bool reads_base = request.compares_rows || std::ranges::any_of(key_checks, [](const KeyCheck& check) {

@@ -64,7 +64,8 @@ TaskSummary RunDomainTask(TaskDatabase& database, const SnapshotTaskContext& con
 TaskSummary RunKeyTask(const SnapshotTaskContext& context);
 // Lists the rows of its sources that have suspect fingerprints. Throws UserError for one outside its domain.
 TaskSummary RunSearchTask(TaskDatabase& database, const SnapshotTaskContext& context);
-// Sends the hash of each row of its sources.
+// Sends the hash of each row of its sources. With hashed_dates, returns HashRows of those rows as that of
+// file 0.
 TaskSummary RunHashTask(TaskDatabase& database, const SnapshotTaskContext& context);
 // Compares one partition of the hashes of each file's rows with those of the base's rows.
 TaskSummary RunCompareTask(const SnapshotTaskContext& context);

@@ -29,7 +29,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceFile, path, row_count, uncompressed_byt
                                    unique_ranges, worker, date_ranges)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InspectionOptions, original_path, reads_unique_ranges)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotRequest, table, owner, files, worker_count, base, replaced_dates,
-                                   rewrites_base, domain_tables, suspects, compares_rows)
+                                   rewrites_base, domain_tables, suspects, compares_rows, hashed_dates)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerFile, address, name)
 
 // LocalJobRequest::kind and, as MessagePack, its parameters.

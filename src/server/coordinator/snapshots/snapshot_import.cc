@@ -9,8 +9,10 @@
 
 #include "common/crypto.h"
 #include "common/threads.h"
+#include "local/snapshot/row_comparison.h"
 #include "server/api/request_validation.h"
 #include "server/api/table_layout.h"
+#include "server/coordinator/snapshots/content_id.h"
 #include "server/coordinator/snapshots/delivery_commit.h"
 #include "server/coordinator/snapshots/delivery_dates.h"
 #include "server/coordinator/snapshots/domain_tables.h"
@@ -168,9 +170,7 @@ class TableImporter {
     std::ranges::move(DescribeSupersession(context_, request_), std::back_inserter(result_.warnings));
     record.manifest = built.snapshot.manifest;
     record.public_rows = std::move(built.public_rows);
-    if (!request_.is_dry_run && !record.public_rows)
-      replicas_.StoreSegmentList(context_, record.snapshot_id,
-                                 {built.snapshot, ExtendHistory(request_, base_history_)}, reservation_);
+    if (!request_.is_dry_run && !record.public_rows) StoreList(built, record);
     built.snapshot.source_hashes.clear();  // the files may have further columns, which are not public
     if (built.public_statistics)
       record.public_segments = {SerializeSnapshot(built.snapshot), std::move(*built.public_statistics)};
@@ -183,6 +183,17 @@ class TableImporter {
                         std::back_inserter(result_.warnings));
     result_.info = {0, record.table, context_.organization, record.manifest};
     return record;
+  }
+
+  // Also sets the content ID of a private `record`.
+  void StoreList(const BuiltSnapshot& built, SnapshotRecord& record) {
+    StoredList list{built.snapshot, ExtendHistory(request_, base_history_)};
+    if (!context_.federation.tables.at(request_.table).is_public) {
+      list.row_hash = kept_row_hash_ + SumRowHashes(built.row_hashes);
+      list.content_key = LoadContentKey(context_, replicas_, request_.table);
+      record.content_id = ComputeContentId(list);
+    }
+    replicas_.StoreSegmentList(context_, record.snapshot_id, std::move(list), reservation_);
   }
 
   BuiltSnapshot RunJobs(const SnapshotRecord& record, const std::vector<SnapshotRecord>& pending_records,
@@ -221,6 +232,7 @@ class TableImporter {
     BuiltSnapshot built =
         BuildSnapshot(job_catalog, job_request,
                       {CollectPublishedBounds(context_, record), request_.pinned_manifest}, runner);
+    if (!request_.is_dry_run) kept_row_hash_ -= HashReplacedRows(job_catalog, job_request, runner);
     if (request_.allows_duplicate_files) return built;
     if (request_.is_append) {
       CheckAppendedRows(job_request, built.row_hashes);
@@ -250,6 +262,7 @@ class TableImporter {
     }
     StoredList list = replicas_.RequireSegments(context_, *previous_, reservation_);
     base_history_ = list.history;
+    kept_row_hash_ = list.row_hash;
     return std::move(list.snapshot);
   }
 
@@ -289,6 +302,7 @@ class TableImporter {
   const std::optional<LoggedSnapshot>
       previous_;  // the base, or else the snapshot that the new one supersedes
   DeliveryHistory base_history_;
+  uint64_t kept_row_hash_ = 0;  // StoredList::row_hash of the base, less that of its replaced rows
   std::vector<SourceLocation> sources_;
 };
 

@@ -1,5 +1,6 @@
 """Nobody who receives rows gets a second answer on inputs that it changed, without the owners' consent."""
 
+import json
 import re
 
 from support import ALLOW_ROWS, Federation, check_condition, check_success, is_refusal, wait_until
@@ -31,6 +32,7 @@ WITH own AS (SELECT bank, parent, sum(amount) AS x FROM loans JOIN parents USING
 SELECT bank AS feedback_recipient, parent, total
 FROM own JOIN (SELECT parent, sum(x) AS total FROM own GROUP BY parent) USING (parent)"""
 CHANGE = "another snapshot of"
+SAME_ROWS = "not approved .*a delivery of the same rows"
 
 
 def deliver_loans(federation, amount="100 + i"):
@@ -59,11 +61,11 @@ def start_banks(federation, rules=""):
     deliver_loans(federation)
 
 
-def approve_sql(federation, sql, *terms):
+def approve_sql(federation, sql, *terms, owners=BANKS):
     """Approves report.sql with `terms` alone."""
     query_file = federation.write_file("report.sql", sql)
     with federation.use_default_terms():
-        for bank in BANKS:
+        for bank in owners:
             result = federation.run_command("approve", query_file, "--recipient=a", *terms, organization=bank)
             check_success(result, "`approve`")
 
@@ -188,7 +190,88 @@ def case_delivery_of_same_rows(federation: Federation) -> None:
     check_success(run_report(federation), "the first run")
     deliver_loans(federation)
     publish_watched(federation, 51)
-    check_refusal(run_report(federation), "not approved")
+    check_refusal(run_report(federation), SAME_ROWS)
+    for bank in BANKS:  # the first snapshot is gone, and its rows return
+        for snapshot in json.loads(federation.run_command("snapshot", "list", "--format=json").stdout):
+            if snapshot["owner"] == bank and not snapshot["is_dropped"]:
+                result = federation.run_command("snapshot", "drop", snapshot["version"], organization=bank)
+                check_success(result, "`drop`")
+    deliver_loans(federation, amount="101 + i")
+    deliver_loans(federation)
+    check_refusal(run_report(federation), SAME_ROWS)
+    approve_sql(federation, WATCHED_SQL, "--allow-detail", "--allow-changing=watched")
+    check_success(run_report(federation), "the run after the consent")
+    publish_watched(federation, 52)
+    deliver_loans(federation)
+    check_refusal(run_report(federation), SAME_ROWS)
+    deliver_loans(federation, amount="102 + i")
+    check_success(run_report(federation), "the run on other rows")
+
+
+def case_same_rows_in_other_deliveries(federation: Federation) -> None:
+    """Nor do the same rows permit another argument after an append, a replacement or in another order."""
+    schema = (
+        "CREATE TABLE loans (day DATE NOT NULL, id BIGINT NOT NULL, amount BIGINT);"
+        "CREATE TABLE watched (id BIGINT NOT NULL);"
+    )
+    tables = '[tables.loans]\nowners = ["b"]\n[tables.watched]\nowners = ["a"]\nunique = [["id"]]\n'
+    federation.start_nodes(schema, tables, "abcd")
+
+    def deliver(first_id, end_id, *options, amount="id", order="id"):
+        select = f"SELECT DATE '2026-01-01' + (id // 100)::INTEGER AS day, id, {amount} AS amount"
+        select += f" FROM range({first_id}, {end_id}) AS numbers(id) ORDER BY {order}"
+        federation.load_table("b", "loans", select, *options)
+
+    def deliver_watched():
+        federation.load_table("a", "watched", "SELECT range AS id FROM range(250)")
+
+    deliver(0, 300)
+    deliver_watched()
+    approve_sql(
+        federation,
+        "-- param $limit BIGINT BETWEEN 0 AND 999\n"
+        "SELECT sum(amount) FROM loans JOIN watched USING (id) WHERE amount < $limit",
+        "--allow-changing=watched",
+        owners="ab",
+    )
+    check_success(run_report(federation, "--param=limit=50"), "the first run")
+    deliver(0, 200, order="-id")
+    deliver(200, 300, "--append")
+    check_refusal(run_report(federation, "--param=limit=51"), SAME_ROWS)
+    for _ in range(2):
+        deliver(100, 200, "--replace=day=2026-01-02")
+        check_refusal(run_report(federation, "--param=limit=51"), SAME_ROWS)
+    deliver_watched()
+    check_success(run_report(federation, "--param=limit=50"), "the run on the same rows of all tables")
+    deliver(100, 200, "--replace=day=2026-01-02", amount="id + 1")
+    check_success(run_report(federation, "--param=limit=51"), "the run on a corrected day")
+
+
+def case_same_rows_for_new_dates(federation: Federation) -> None:
+    """The same rows for a new date permit it as an argument, and new public values, but no longer list."""
+    start_banks(federation)
+    publish_watched(federation, 50)
+    approve_sql(
+        federation,
+        "-- param $as_of DATE BETWEEN '2026-01-01' AND '2026-12-31'\n"
+        "SELECT $as_of AS day, sum(amount) FROM loans JOIN watched USING (borrower)",
+        "--allow-detail",
+        "--allow-changing=watched",
+    )
+
+    def run_night(day, borrowers, *options):
+        date = f"--as-of=2026-01-0{day}"
+        federation.load_table("a", "watched", f"SELECT range AS borrower FROM range({borrowers})", date)
+        for bank in BANKS:
+            select = f"SELECT '{bank}' AS bank, range AS borrower, 7 AS amount FROM range(100)"
+            federation.load_table(bank, "loans", select, date)
+        return run_report(federation, date, *options)
+
+    check_success(run_night(1, "50"), "the first night")
+    check_success(run_night(2, "50, 100"), "a night with as many public rows")
+    check_refusal(run_night(2, "0, 100, 2"), SAME_ROWS)
+    check_refusal(run_night(3, "51"), SAME_ROWS)
+    check_refusal(run_night(4, "50", "--param=as_of=2026-01-09"), SAME_ROWS)
 
 
 def case_feedback_recipient_publishes_input(federation: Federation) -> None:
@@ -208,7 +291,7 @@ def case_feedback_recipient_publishes_input(federation: Federation) -> None:
     approve_sql(federation, FEEDBACK_SQL, *terms)
     check_success(submit_report("third"), "the run after the consent")
     publish_parents(federation, 6)
-    deliver_loans(federation)
+    deliver_loans(federation, amount="101 + i")
     check_refusal(submit_report("fourth"), f"{CHANGE} parents")
     approve_sql(federation, FEEDBACK_SQL, *terms, "--allow-changing=parents")
     publish_parents(federation, 7)
