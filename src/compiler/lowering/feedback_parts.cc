@@ -12,6 +12,8 @@ FeedbackRows AssignFeedbackParts(SecureContext& context, const LocalTables& loca
   const ExpressionPtr& recipient = outputs.at(shape.recipient_output);
   std::map<std::string, std::vector<Block>> blocks_by_owner;
   for (const Block& block : table.blocks) {
+    // A table that provably has no rows, as with fewer owners than a minimum requires, has no layout.
+    if (block.is_valid.is_false) continue;
     const std::optional<std::string> owner = local_tables.FindSpaceOwner(table.index.get(), block.space);
     if (!owner || !shape.recipient_values.contains(*owner) || !IsColumn(recipient) ||
         block.columns.at(recipient->column).constant != shape.recipient_values.at(*owner))
@@ -19,7 +21,8 @@ FeedbackRows AssignFeedbackParts(SecureContext& context, const LocalTables& loca
     blocks_by_owner[*owner].push_back(block);
   }
   const ColumnSet output_columns = GetPlainColumns(outputs);
-  if (!table.IsKeyedWithin(output_columns)) RefuseFeedback("it does not output the key of its totals");
+  if (!blocks_by_owner.empty() && !table.IsKeyedWithin(output_columns))
+    RefuseFeedback("it does not output the key of its totals");
 
   FeedbackRows rows;
   std::vector<Block> all_blocks;
