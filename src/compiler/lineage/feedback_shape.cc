@@ -245,7 +245,8 @@ std::vector<std::string> DescribeFeedback(const FeedbackShape& shape, const std:
                 "A total is released only if at least {} other owners add a non-zero value to it, and to "
                 "the difference of two sums. One owner's value can still be all of its change between two "
                 "runs, or dominate it, so that the others can estimate it; a disclosure rule with "
-                "max_percent on the owner column removes such totals.",
+                "max_percent below 50 on the owner column removes such totals. With a higher one, a large "
+                "owner can still estimate the next.",
                 kMinContributingOwners - 1),
       "If one run omits an owner, as --allow-omission and --allow-absent permit, each other owner can "
       "compare "

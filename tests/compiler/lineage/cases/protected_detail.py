@@ -110,6 +110,19 @@ def case_rule_removes_total_of_dominant_lender(federation: Federation) -> None:
     )
 
 
+def case_rule_removes_total_of_two_large_lenders(federation: Federation) -> None:
+    """The limit that `approve` advises also holds if the recipient is as large as the dominant lender."""
+    overdue = "CASE WHEN id IN (100, 700) THEN 50000000 ELSE 1 END"
+    start_loan_federation(federation, "disclosure_rules.bank = { max_percent = 45 }", overdue=overdue)
+    sql = make_feedback_sql("sum(overdue) AS x", "sum(x) AS total", "total - x")
+    report = federation.run_command(
+        "approve", "--dry-run", federation.write_query(sql), organization="b"
+    ).output
+    check_condition("max_percent below 50" in report, "the advice of a limit below 50", report)
+    totals = [row[2] for row in run_feedback(federation, sql)]
+    check_condition(totals == ["4"] * (BORROWER_COUNT - 1), "all other totals", totals)
+
+
 def case_feedback_total_of_dominant_lender(federation: Federation) -> None:
     """By default, a bank gets no feedback total from which it can compute one lender's value within 1%."""
     overdue = "CASE WHEN id = 700 THEN 50000000 ELSE 1 + id % 7 END"
