@@ -12,18 +12,21 @@ Each earlier fix added a check. This one removes forms until the argument below 
    An identifier is only a join key. A summed column is compared only by order or with 0, once per conjunct.
 3. Each call is a count, or a sum or average of one column times one moderate constant, under such conditions. There are at most 4 summed columns. None is a key, and none has two DOUBLE factors.
    Only a declared identifier has a distinct count.
-4. The customers are the identifiers of the hidden tables, and those in the `keys` of each joined private table. A subquery has none but the column that it matches.
+4. The customers are the identifiers of the hidden tables, and those in the `keys` of each joined private table. A subquery has none but the column that it matches, and what is matched with a customer is one.
 
 ## The argument
 
 The claim is about a recipient that knows the query, its own and the public tables, and which rows exist, but no other hidden value.
 
 - **Groups are disjoint (1).** A row is in one group, once. No two outputs differ by a row unless a condition says so.
-- **Each output is a function of cell totals (3).** The conditions of all sums divide each sum, and those of all counts each count, with `x IS NOT NULL` for `count(x)`. Within a cell each of them has one result, so a call adds up a column or a count with one weight for all rows. Nothing is added to the column before the sum, so no rounding can give a row another weight, and
+- **Each output is a function of cell totals (3).** The conditions of all sums divide each sum, and those of all counts each count, with `x IS NOT NULL` for `count(x)` and `avg(x)`. Within a cell each of them has one result, so a call adds up a column or a count with one weight for all rows. Nothing is added to the column before the sum, so no rounding can give a row another weight, and
   a row adds nothing exactly if the column is 0 or NULL. Whatever follows the aggregate reads only these totals.
-  A distinct count is the exception: it counts customers, each with the same weight, of whom a cell has two or none.
-- **Each cell total has two customers, or none.** The guard tests the group, each cell, and in each cell the rows in which a summed column, or any sum or difference of them, is not 0.
+  Whether a sum is NULL depends on one more cell, the rows in which its argument is not.
+  A distinct count is a sum over customers instead. So is every other count, and the guard tests their sums and differences per customer.
+- **Each cell total has two customers, or none.** The guard tests the group, each cell, and in each cell the rows in which a summed column, or any sum or difference of them, is not 0. Beside a count, it also tests a flag against 1 and the ends of its domain.
   Otherwise the whole answer is withheld. Exchanging part of an amount between those two customers changes no output beyond the last bits of a DOUBLE sum, so neither value follows.
+- **Counts may have a small cell that no combination isolates.** A linear combination of counts gives each cell a weight: a constant, plus a coefficient for each condition that holds. Two cells that differ in one condition cannot both have the weight 0 unless its coefficient is 0.
+  If each condition that varies in the group has such a pair of cells with two customers each, every combination includes one of those, or weighs all rows alike.
 - **The query cannot make the other rows' values known (2).** That needs a cell in which one row is admitted for one reason, such as its ID, and the others for their value. No conjunct reads two columns, none joins two ranges of a summed column, and a lookup cannot read it.
   Each test of a summed column, even in a count, divides that column's cells. A cell's values of it are therefore one interval; if that is a single point, they are all that constant of the query.
 - **A label is a value that two customers have (2).** It is a function of one column, so it cannot take one row's value by another column and be filled up by the others.
@@ -35,10 +38,9 @@ The same summand (`lineage/summand.h`) and the same totals (`lineage/divisions.h
 
 | Case | Why no guard can close it |
 | --- | --- |
-| The recipient knows the other customers of a cell, or that they all have one value, or a relation such as `fee = amount / 100` | An exact total minus what it knows is the rest |
+| The recipient knows the other customers of a cell, or that they all have one value, or a relation such as `fee = amount / 100` or 12 rows per customer | An exact total minus what it knows is the rest |
 | Two answers | Each approval is judged alone |
 | A count or the outcome tests one row that the recipient can name by categories or in its own table | [Bug 694](bugs/bug_694_outcome_tests_chosen_row.md). `approve` says so |
-| An average's divisor, or whether a sum is NULL, shows the group of the only row in which a column is, or is not, NULL | A guard can, but this one does not: [bug 796](bugs/bug_796_average_shows_null_count.md) is open |
 | A customer that no key declares and no join uses | Nothing tells its rows from those of several customers |
 
 ## Options
@@ -50,11 +52,11 @@ The same summand (`lineage/summand.h`) and the same totals (`lineage/divisions.h
 | Keep variances | A mean and a variance give two values, and two extremes cannot tell two customers from three. They are detail |
 | Differences of two columns only | `amount - paid - written_off` is as ordinary. All 40 signed sums of 4 columns are tested, and a fifth column is detail |
 | Test every cell, also those that no call reads | It withheld `count_if(p)` if one row failed `p`, which the answer does not show |
-| Compute all differences in DECIMAL(38) | The corpus test overflowed on HUGEINT extremes. HUGEINT, and wide DECIMALs with more than 18 decimal digits, use DOUBLE, and a difference below 10^-12 of the terms' magnitudes counts as 0 |
+| Compute all differences in DECIMAL(38) | The corpus test overflowed on HUGEINT extremes. HUGEINT, and wide DECIMALs with more than 18 decimal digits, are therefore exact only in the rows whose terms fit 38 digits. Elsewhere, as for DOUBLE, a difference below 10^-12 of the terms' magnitudes counts as 0 |
 
 ## Cost
 
-Planned bytes for `examples/nightly` at full size, under the hybrid policy, measured before the `keys` of the recipient's table were counted, which adds to the joins. Its customer key is a string.
+Planned bytes for `examples/nightly` at full size, under the hybrid policy, measured before the `keys` of the recipient's table were counted, and the `unique` IDs beside them, which adds to the joins; [bug 611](bugs/bug_611_guard_cost.md) has current figures. Its customer key is a string.
 
 | Report | With `--allow-detail` | Guarded, by the key's extremes | By those of its 32-bit hash (chosen) |
 | --- | --- | --- | --- |

@@ -24,10 +24,13 @@ constexpr const char* kInternalErrorMessage =
     "an owner's statement failed with an internal error; the log of the worker that ran it has the details";
 constexpr const char* kWithheldErrorMessage =
     "the answer is withheld, since it could show values row by row: a group, the part of one that a FILTER, "
-    "a CASE or a count of a column selects, or the difference of its sums rests on one customer or one row "
-    "of "
-    "other owners; use wider groups and conditions, remove groups of one customer with HAVING count(DISTINCT "
-    "key) >= 3 for each column in `keys`, or ask each owner to run `tercet approve --allow-detail`";
+    "a CASE or a NULL selects, or the difference of its sums or counts rests on one customer or one row of "
+    "other owners; use wider groups and conditions, filter by IS NOT NULL, remove groups of one customer "
+    "with "
+    "HAVING count(DISTINCT key) >= 3 for each column in `keys` (if a key is in a table of your own and the "
+    "query "
+    "tests hidden columns, remove them by their labels), or ask each owner to run `tercet approve "
+    "--allow-detail`";
 
 const char* GetErrorMessage(uint64_t error_planes) {
   if (error_planes == kInternalErrorPlanes) return kInternalErrorMessage;

@@ -88,7 +88,9 @@ void CheckAtOneOwnerAndOnShares(const Cases& cases, const std::string& policy = 
 TEST(AggregateGuardTest, PlainReportsAreReleased) {
   CheckAtOneOwnerAndOnShares({
       {kReleased,
-       "SELECT currency, count(*), sum(amount), avg(fee), count(DISTINCT customer) FROM loans GROUP BY 1"},
+       "SELECT currency, count(*), sum(fee), avg(amount), count(DISTINCT customer) FROM loans GROUP BY 1"},
+      {kReleased, "SELECT currency, sum(amount), avg(fee) FROM loans GROUP BY 1"},
+      {kReleased, "SELECT currency, count(*), avg(fee) FROM loans WHERE fee IS NOT NULL GROUP BY 1"},
       {kReleased, "SELECT month(opened), currency, avg(amount) FROM loans WHERE serial < 59 GROUP BY ALL"},
       {kReleased, "SELECT sum(amount), sum(fee), avg(rest), avg(serial) FROM loans"},
       {kReleased, "SELECT sum(amount / 1000), avg(coalesce(fee, 0)), sum(-rest) FROM loans"},
@@ -232,6 +234,74 @@ TEST(AggregateGuardTest, NoDifferenceIsolatesARow) {
       {kDetail, "SELECT (SELECT sum(amount) FROM loans) - (SELECT sum(amount) FROM loans WHERE serial <> 7)"},
       {kDetail, "SELECT serial = 7 AS k, sum(amount) FROM loans GROUP BY ROLLUP (k) HAVING count(*) > 1"},
   });
+}
+
+// Loan 7 alone has no fee.
+TEST(AggregateGuardTest, NoNullMarksAGroup) {
+  CheckAtOneOwnerAndOnShares({
+      {kWithheld, "SELECT currency, count(*), avg(fee) FROM loans GROUP BY 1"},
+      {kWithheld, "SELECT currency, avg(amount), avg(fee) FROM loans GROUP BY 1"},
+      {kWithheld, "SELECT count(*), avg(if(currency = 1, fee, 0)) FROM loans"},
+      {kWithheld, "SELECT count(*), avg((fee > 30)::INTEGER) FROM loans"},
+      {kReleased, "SELECT currency, count(*), avg(coalesce(fee, 0)) FROM loans GROUP BY 1"},
+      // Of the 3 loans with a guarantor, each currency has one.
+      {kWithheld, "SELECT currency, sum((guarantor = 'X')::INTEGER) FROM loans GROUP BY 1"},
+      {kReleased, "SELECT sum((guarantor = 'X')::INTEGER) FROM loans"},
+      // Only loan 0 keeps these sums from being NULL.
+      {kWithheld, "SELECT sum(if(serial > 0, if(currency = 9, amount, NULL), 0)) FROM loans"},
+      {kWithheld, "SELECT count(*), avg(if(serial > 0, if(currency = 9, amount, NULL), 0)) FROM loans"},
+  });
+}
+
+// Customer c has the loans c, c + 20 and c + 40.
+TEST(AggregateGuardTest, NoDistinctCountMarksACustomer) {
+  const std::string distinct = "count(DISTINCT customer)";
+  Cases cases = {
+      {kReleased, "SELECT " + distinct + " FROM loans WHERE serial <= 20"},
+      {kReleased, "SELECT count(*) FROM loans WHERE serial <= 20 HAVING " + distinct + " >= 3"},
+      {kWithheld, "SELECT " + distinct + " FROM loans WHERE serial <= 20 HAVING count(*) >= 21"},
+      {kWithheld, "SELECT count(*), " + distinct + " >= 21 FROM loans WHERE serial <= 20"},
+      {kWithheld, "SELECT count(*), " + distinct + " FROM loans WHERE serial < 20 OR serial IN (27, 47)"},
+      // Only customer 0 has loans on both sides.
+      {kWithheld, "SELECT " + distinct + ", " + distinct + " FILTER (serial < 10), " + distinct +
+                      " FILTER (serial >= 10) FROM loans WHERE serial <= 20"},
+      {kDetail, "SELECT " + distinct + ", count(*), count(fee), count(paid), count(guarantor) FROM loans"},
+  };
+  for (const std::string count : {"count(*)", "avg(amount)", "sum(2)", "count(DISTINCT id)"}) {
+    const std::string sql =
+        "SELECT bank < 9, " + count + ", count(DISTINCT customer) FROM loans WHERE serial <= ";
+    cases.emplace_back(kWithheld, sql + "20 GROUP BY 1");
+    cases.emplace_back(kReleased, sql + "21 GROUP BY 1");
+  }
+  CheckAtOneOwnerAndOnShares(cases, "unique = [['id']]\n");
+  // The rows without a key are no repeated customer.
+  CheckAtOneOwnerAndOnShares(
+      {{kWithheld, "SELECT count(*), count(DISTINCT guarantor) FROM loans"},
+       {kReleased, "SELECT count(*), count(DISTINCT guarantor) FROM loans WHERE serial > 2"}},
+      "keys = [['guarantor']]\n");
+}
+
+TEST(AggregateGuardTest, ASmallCellOfCountsIsHarmlessIfNoCombinationIsolatesIt) {
+  CheckAtOneOwnerAndOnShares({
+      // Only customer 7 passes both conditions.
+      {kReleased,
+       "SELECT count(*), count_if(holder IN ('H5', 'H6', 'H7')), count_if(holder IN ('H7', 'H8', 'H9')) FROM "
+       "loans"},
+      {kWithheld,
+       "SELECT count(*), count_if(holder IN ('H5', 'H6', 'H7')), count_if(holder IN ('H5', 'H6')) FROM "
+       "loans"},
+      {kWithheld, "SELECT count(*), count_if(serial < 30), count_if(serial > 30) FROM loans"},
+      {kWithheld,
+       "SELECT count_if(serial < 10), count_if(serial BETWEEN 11 AND 20), count_if(serial <= 20) FROM loans"},
+      {kWithheld, "SELECT count(*), count_if(serial < 30), count(fee) FROM loans"},
+      {kWithheld, "SELECT count_if(holder = 'H7'), count_if(serial = 7), count_if(serial < 0) FROM loans"},
+  });
+}
+
+TEST(AggregateGuardTest, OnlyExclusiveConditionsFormNoCell) {
+  const std::string sum = "sum(amount) FILTER (serial IN ";
+  CheckAtOneOwnerAndOnShares({{kReleased, "SELECT " + sum + "(1, 2, 3)), " + sum + "(4, 5, 6)) FROM loans"},
+                              {kWithheld, "SELECT " + sum + "(1, 2, 3)), " + sum + "(3, 5, 6)) FROM loans"}});
 }
 
 TEST(AggregateGuardTest, AnArgumentIsOneColumn) {

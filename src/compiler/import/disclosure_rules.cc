@@ -250,8 +250,14 @@ class RuleRewriter {
   }
 
   RuleTotals FindTotals(const Aggregate& aggregate, const PlanPtr& input, const RuleUse& use) const {
+    const PlanPtr scan = ListRuledScans(input, federation_).at(use.scan_index);
+    ColumnSet nullable_columns;
+    for (size_t index = 0; index < scan->columns.size(); ++index) {
+      if (use.table->columns[std::get<Scan>(scan->op).column_indexes[index]].is_nullable)
+        nullable_columns.insert(scan->columns[index].id);
+    }
     try {
-      return ListRuleTotals(aggregate, input, ListRuledScans(input, federation_).at(use.scan_index));
+      return ListRuleTotals(aggregate, input, scan, nullable_columns);
     } catch (const UserError& error) {
       RefuseUnderRule(*use.table, use.rule, error.what());
     }

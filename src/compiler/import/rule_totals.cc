@@ -113,10 +113,12 @@ class TermCollector {
   std::set<ExpressionPtr> visited_;  // definitions share their operands
 };
 
-void CheckInnerColumns(const ExposedRows& rows, const std::vector<Summand>& summands, const PlanPtr& scan);
+void CheckInnerColumns(const ExposedRows& rows, const std::vector<Summand>& summands, const PlanPtr& scan,
+                       std::set<double>& factors);
 
 // An inner aggregate or a union passes on only the result of `value`, an expression over its `input`.
-void CheckInnerValue(const ExpressionPtr& value, const PlanPtr& input, const PlanPtr& scan) {
+void CheckInnerValue(const ExpressionPtr& value, const PlanPtr& input, const PlanPtr& scan,
+                     std::set<double>& factors) {
   const ExposedRows rows = ExposeOperands(input, scan);
   const Summand summand = ParseSummand(value, rows.definitions);
   TermCollector collector(rows, summand);
@@ -126,11 +128,13 @@ void CheckInnerValue(const ExpressionPtr& value, const PlanPtr& input, const Pla
         "add it in the last aggregate, or to its result");
   }
   collector.terms.push_back(summand);
-  CheckInnerColumns(rows, collector.terms, scan);
+  for (const Summand& term : collector.terms) factors.insert(term.factor);
+  CheckInnerColumns(rows, collector.terms, scan, factors);
 }
 
-// Checks the columns of `rows.source` that are values of `summands`.
-void CheckInnerColumns(const ExposedRows& rows, const std::vector<Summand>& summands, const PlanPtr& scan) {
+// Checks the columns of `rows.source` that are values of `summands`, and collects the `factors` within them.
+void CheckInnerColumns(const ExposedRows& rows, const std::vector<Summand>& summands, const PlanPtr& scan,
+                       std::set<double>& factors) {
   const PlanPtr& source = rows.source;
   const ColumnSet columns = GetPlainColumns(ListValues(summands));
   for (const PlanPtr& input : source->inputs) {
@@ -141,9 +145,32 @@ void CheckInnerColumns(const ExposedRows& rows, const std::vector<Summand>& summ
       if (!IsCount(call)) values[column.id] = call.arguments.front();
     }
     for (const auto& [column, value] : values) {
-      if (columns.contains(column)) CheckInnerValue(value, input, scan);
+      if (columns.contains(column)) CheckInnerValue(value, input, scan, factors);
     }
   }
+}
+
+// The differences of `summands` are judged as the inner aggregate gives them, so it must scale all alike.
+void CheckInnerSummands(const ExposedRows& rows, const std::vector<Summand>& summands, const PlanPtr& scan) {
+  std::set<double> factors;
+  CheckInnerColumns(rows, summands, scan, factors);
+  if (factors.size() > 1 && ListValues(summands).size() > 1) {
+    throw UserError(
+        "several sums whose values have different constant factors below an inner aggregate or a union; "
+        "apply the "
+        "factor in the last aggregate, or to its result");
+  }
+}
+
+// The columns of `rows` whose NULLs tell nothing about a contributor. Any result of an inner aggregate or a
+// union may rest on one of `nullable_columns`.
+ColumnSet ListColumnsWithoutNullTest(const ExposedRows& rows, const PlanPtr& scan,
+                                     const ColumnSet& nullable_columns) {
+  ColumnSet columns = GetColumns(rows.plan);
+  if (nullable_columns.empty()) return columns;
+  for (const ColumnId column : rows.source == scan ? nullable_columns : GetColumns(rows.source))
+    columns.erase(column);
+  return columns;
 }
 
 void AppendTermSums(const TermCollector& collector, std::vector<AggregateCall>& sums) {
@@ -157,23 +184,24 @@ void AppendTermSums(const TermCollector& collector, std::vector<AggregateCall>& 
 
 }  // namespace
 
-RuleTotals ListRuleTotals(const Aggregate& aggregate, const PlanPtr& input, const PlanPtr& scan) {
+RuleTotals ListRuleTotals(const Aggregate& aggregate, const PlanPtr& input, const PlanPtr& scan,
+                          const ColumnSet& nullable_columns) {
   const ExposedRows rows = ExposeOperands(input, scan);
+  const ColumnSet untested_columns = ListColumnsWithoutNullTest(rows, scan, nullable_columns);
   RuleTotals totals{rows.plan};
   std::vector<Summand> summands;
   std::vector<Summand> operands;
   for (const AggregateCall& call : aggregate.calls) {
     const bool is_sum = call.function == kSum || call.function == kAvg;
     if (is_sum || IsCount(call))
-      std::ranges::copy(ListSummands(call, rows.definitions, GetColumns(rows.plan)),
-                        std::back_inserter(summands));
+      std::ranges::copy(ListSummands(call, rows.definitions, untested_columns), std::back_inserter(summands));
     if (IsCount(call) || !IsNumberType(call.arguments.front()->type)) continue;
     const Summand argument = ParseArgument(call, rows.definitions);
     const TermCollector collector(rows, argument);
     std::ranges::copy(collector.terms, std::back_inserter(is_sum ? summands : operands));
     std::ranges::copy(collector.operands, std::back_inserter(operands));
     if (is_sum) AppendTermSums(collector, totals.term_sums);
-    if (!is_sum) CheckInnerColumns(rows, {argument}, scan);
+    if (!is_sum) CheckInnerSummands(rows, {argument}, scan);
   }
   std::erase_if(summands, [&](const Summand& summand) {
     return summand.value && (!IsNumberType(summand.value->type) ||
@@ -181,8 +209,8 @@ RuleTotals ListRuleTotals(const Aggregate& aggregate, const PlanPtr& input, cons
   });
   if (ListValues(summands).size() > kMaxValueCount || ListValues(operands).size() > kMaxValueCount)
     throw UserError("that many terms in the arguments of one aggregate; split the query");
-  CheckInnerColumns(rows, summands, scan);
-  CheckInnerColumns(rows, operands, scan);
+  CheckInnerSummands(rows, summands, scan);
+  for (const Summand& operand : operands) CheckInnerSummands(rows, {operand}, scan);
   totals.divisions = ListDivisions(summands);
   for (const Summand& operand : operands) totals.divisions.push_back(ListDivisions({operand}).front());
   return totals;

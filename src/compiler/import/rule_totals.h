@@ -17,7 +17,9 @@ struct RuleTotals {
 };
 
 // `input`, the input of `aggregate`, contains `scan`. Throws UserError, naming the cause, if it adds a known
-// term that the aggregate cannot separate.
-RuleTotals ListRuleTotals(const Aggregate& aggregate, const PlanPtr& input, const PlanPtr& scan);
+// term or has a factor that the aggregate cannot separate. The NULLs of `nullable_columns`, which are those
+// of `scan`, divide the counts.
+RuleTotals ListRuleTotals(const Aggregate& aggregate, const PlanPtr& input, const PlanPtr& scan,
+                          const ColumnSet& nullable_columns = {});
 
 }  // namespace tercet

@@ -6,6 +6,7 @@
 
 #include "compiler/lineage/cell_counter.h"
 #include "compiler/lineage/cells.h"
+#include "compiler/lineage/distinct_counts.h"
 #include "compiler/lineage/earlier_cells.h"
 #include "compiler/lineage/literals.h"
 #include "compiler/lineage/release_policy.h"
@@ -30,7 +31,42 @@ struct ExistenceTest {
 struct RowConditions {
   std::vector<ExpressionPtr> conjuncts;
   std::vector<ExistenceTest> existence_tests;
+  ColumnSet unread_columns;  // that the operators above test for a minimum at most
 };
+
+// The column and the minimum of `column >= literal` or `column > literal`, in either order.
+std::optional<std::pair<ColumnId, double>> FindMinimum(const ExpressionPtr& condition) {
+  if (IsCallOf(condition, {Function::kLess, Function::kLessEqual}))
+    return FindMinimum(MirrorComparison(condition));
+  if (!IsCallOf(condition, {Function::kGreater, Function::kGreaterEqual})) return std::nullopt;
+  const ColumnSet columns = GetPlainColumns({condition->arguments[0]});
+  const std::optional<double> limit = FindLiteralNumber(condition->arguments[1]);
+  if (columns.empty() || !limit) return std::nullopt;
+  return std::pair(*columns.begin(), *limit + (condition->function == Function::kGreater ? 1 : 0));
+}
+
+// RowConditions::unread_columns for the inputs of `plan`, from those of its outputs.
+ColumnSet ListUnreadInputs(const PlanPtr& plan, const ColumnSet& unread_outputs) {
+  ColumnSet columns = unread_outputs;
+  const auto mark_as_read = [&](const ExpressionPtr& expression) {
+    for (const ColumnId column : GetColumns(expression)) columns.erase(column);
+  };
+  if (plan->GetIf<Project>() != nullptr) {
+    columns = GetColumns(plan->inputs[0]);
+    for (const auto& [column, definition] : GetDefinitions(plan)) {
+      if (!IsColumn(definition) || !unread_outputs.contains(column)) mark_as_read(definition);
+    }
+  } else if (const auto* filter = plan->GetIf<Filter>()) {
+    for (const ExpressionPtr& conjunct : SplitConjunction(filter->predicate)) {
+      if (!FindMinimum(conjunct)) mark_as_read(conjunct);
+    }
+  } else if (const auto* join = plan->GetIf<Join>()) {
+    mark_as_read(join->condition);
+  } else {
+    columns.clear();
+  }
+  return columns;
+}
 
 class GuardRewriter {
  public:
@@ -51,6 +87,7 @@ class GuardRewriter {
     if (const auto* scan = plan->GetIf<Scan>(); scan != nullptr && hidden_tables_.contains(scan->table))
       throw DetailError(fmt::format("it reads {} outside of an aggregate", scan->table));
     if (IsHiddenAggregate(plan)) return RewriteAggregate(plan, std::move(conditions));
+    conditions.unread_columns = ListUnreadInputs(plan, conditions.unread_columns);
     if (const auto* join = plan->GetIf<Join>()) return RewriteJoin(plan, *join, conditions);
     std::vector<ExpressionPtr>& conjuncts = conditions.conjuncts;
     if (const auto* filter = plan->GetIf<Filter>()) {
@@ -65,14 +102,14 @@ class GuardRewriter {
       std::erase_if(conditions.existence_tests,
                     [](const ExistenceTest& test) { return !CanRelocate(test.condition); });
     } else {
-      conditions = {};
+      conditions = {.unread_columns = conditions.unread_columns};
     }
     return MapInputs(plan, [&](const PlanPtr& input) { return RewriteNode(input, conditions); });
   }
 
   PlanPtr RewriteAggregate(const PlanPtr& plan, RowConditions conditions) {
     std::vector<ExpressionPtr> violations;
-    PlanPtr counted = AddCounts(plan, violations, conditions.conjuncts);
+    PlanPtr counted = AddCounts(plan, violations, conditions.conjuncts, conditions.unread_columns);
     if (violations.empty()) return plan;
     for (const auto& [rows, condition, is_negated] : conditions.existence_tests) {
       ColumnSet columns = ListLabels(FindAggregate(plan));
@@ -87,8 +124,7 @@ class GuardRewriter {
       conditions.conjuncts.push_back(is_negated ? MakePredicate(Function::kNot, {MakeColumn(mark)})
                                                 : MakeColumn(mark));
     }
-    conditions.conjuncts.push_back(violations.size() == 1 ? violations[0]
-                                                          : MakePredicate(Function::kOr, violations));
+    conditions.conjuncts.push_back(MakeDisjunction(violations));
     const ExpressionPtr is_violated = MakeConjunction(std::move(conditions.conjuncts));
     // DuckDB may evaluate a later filter first, so each result also raises the error wherever it is read.
     Substitution results;
@@ -178,39 +214,46 @@ class GuardRewriter {
   // Appends the calls that count each cell to `plan`, and their tests to `violations`. Keeps the
   // `conditions` that exempt the groups that they remove.
   PlanPtr AddCounts(const PlanPtr& plan, std::vector<ExpressionPtr>& violations,
-                    std::vector<ExpressionPtr>& conditions, bool has_rule = false) {
+                    std::vector<ExpressionPtr>& conditions, const ColumnSet& unread_columns,
+                    bool has_rule = false) {
     if (plan->GetIf<Join>() != nullptr)
       return ReplaceInputs(
-          plan, {AddCounts(plan->inputs[0], violations, conditions, /*has_rule=*/true), plan->inputs[1]});
+          plan, {AddCounts(plan->inputs[0], violations, conditions, unread_columns, /*has_rule=*/true),
+                 plan->inputs[1]});
     const auto& aggregate = std::get<Aggregate>(plan->op);
     SummedRows rows = TraceSummedRows(plan->inputs[0], hidden_tables_, recipient_, analyzer_, next_id_);
-    const Cells cells = FindCells(aggregate, rows, has_rule);
+    const Cells cells = FindCells(plan, rows, unread_columns, has_rule);
     std::erase_if(conditions,
                   [&](const ExpressionPtr& condition) { return !ExemptsGroups(condition, plan, rows); });
     // To withhold a lone count(*) of 1 would tell the recipient just that. A greater one can be a customer's.
     const bool is_lone_count =
         aggregate.calls.size() == 1 && GetExpressions(aggregate).empty() && rows.matches.empty();
     CellCounter counter(plan, rows.plan, analyzer_, next_id_);
-    for (HiddenSource& source : rows.sources) {
-      std::ranges::set_intersection(cells.undeclared_keys, source.columns,
-                                    std::inserter(source.entity_columns, source.entity_columns.end()));
+    AddEntityColumns(cells.undeclared_keys, rows);
+    for (const HiddenSource& source : rows.sources) {
       if (is_lone_count && source.entity_columns.empty()) return plan;
       for (const ExpressionPtr& cell : cells.predicates)
         counter.AppendViolations(cell, source, cells.has_variance, violations);
+      if (!cells.count_cells.empty()) violations.push_back(counter.TestCountCells(cells.count_cells, source));
     }
     if (is_lone_count) conditions.push_back(counter.CompareCount(Function::kGreater, MakeBoolean(true), 1));
-    return counter.BuildNode();
+    PlanPtr counted = counter.BuildNode();
+    for (const ExpressionPtr& key : cells.distinct_keys)
+      counted = JoinEntityCounts(counted, aggregate.groups, rows, key, cells.counts, analyzer_, next_id_,
+                                 violations);
+    return counted;
   }
 
-  Cells FindCells(const Aggregate& aggregate, const SummedRows& rows, bool has_rule) const {
+  Cells FindCells(const PlanPtr& plan, const SummedRows& rows, const ColumnSet& unread_columns,
+                  bool has_rule) const {
     try {
-      Cells cells = ListCells(aggregate, rows, analyzer_.GetCatalog(), recipient_);
+      Cells cells = ListCells(plan, rows, unread_columns, analyzer_, recipient_);
       if (has_rule && cells.has_conditions)
         throw DetailError("a condition can make a disclosure rule remove the group of one chosen row");
       return cells;
     } catch (const DetailError&) {
       if (!was_accepted_) throw;
-      return ListEarlierCells(aggregate, rows, analyzer_.GetCatalog());
+      return ListEarlierCells(std::get<Aggregate>(plan->op), rows, analyzer_.GetCatalog());
     }
   }
 
@@ -225,14 +268,10 @@ class GuardRewriter {
         counts.insert(column.id);
     }
     if (ReadsOnly(condition, ListLabels(aggregate))) return true;
-    if (IsCallOf(condition, {Function::kLess, Function::kLessEqual}))
-      return ExemptsGroups(MirrorComparison(condition), aggregate, rows);
     const auto has_own_rows = [](const HiddenSource& source) { return source.is_foreign != nullptr; };
-    if (!IsCallOf(condition, {Function::kGreater, Function::kGreaterEqual}) ||
-        std::ranges::any_of(rows.sources, has_own_rows))
-      return false;
-    return Intersects(GetPlainColumns({condition->arguments[0]}), counts) &&
-           FindLiteralNumber(condition->arguments[1]) >= (condition->function == Function::kGreater ? 1 : 2);
+    const auto minimum = FindMinimum(condition);
+    return minimum && counts.contains(minimum->first) && minimum->second >= 2 &&
+           std::ranges::none_of(rows.sources, has_own_rows);
   }
 
   const std::set<std::string>& hidden_tables_;

@@ -13,6 +13,8 @@ ExpressionPtr AddConjunct(const ExpressionPtr& predicate, const ExpressionPtr& c
   return MakeConjunction(std::move(conjuncts));
 }
 
+}  // namespace
+
 // The extremes of a string cost five times those of its hash. A collision can only withhold an answer, with a
 // probability of 2^-32 for a cell of two entities.
 ExpressionPtr ShortenKey(const ExpressionPtr& key) {
@@ -21,7 +23,10 @@ ExpressionPtr ShortenKey(const ExpressionPtr& key) {
   return MakeFunction(kModulo, {MakeFunction(kHash, {key}, type), MakeConstant(BigInt(1) << 32, type)}, type);
 }
 
-}  // namespace
+ExpressionPtr MakeDisjunction(std::vector<ExpressionPtr> tests) {
+  if (tests.empty()) return MakeBoolean(false);
+  return tests.size() == 1 ? tests[0] : MakePredicate(kOr, std::move(tests));
+}
 
 CellCounter::CellCounter(const PlanPtr& plan, PlanPtr input, PlanAnalyzer& analyzer, ColumnId& next_id)
     : aggregate_(std::get<Aggregate>(plan->op)),
@@ -51,6 +56,42 @@ void CellCounter::AppendViolations(ExpressionPtr cell, const HiddenSource& sourc
   violations.push_back(source.row_key ? AddConjunct(CompareExtremes(kIsNotDistinctFrom, source.row_key, cell),
                                                     CompareCount(kGreater, cell, 0))
                                       : CompareCount(kEqual, cell, 1));
+}
+
+// Two large cells that differ only in one condition get different weights from any combination of the counts
+// in which that condition matters. If each condition has such a pair, or one result in all rows, a
+// combination therefore counts a large cell or gives all rows one weight, however small the other cells are.
+ExpressionPtr CellCounter::TestCountCells(const std::vector<ExpressionPtr>& cells,
+                                          const HiddenSource& source) {
+  std::vector<ExpressionPtr> has_rows(cells.size(), MakeBoolean(false));
+  std::vector<ExpressionPtr> is_small = has_rows;
+  std::vector<ExpressionPtr> is_large = has_rows;
+  for (size_t index = 0; index < cells.size(); ++index) {
+    if (IsConstant(cells[index], 0)) continue;
+    std::vector<ExpressionPtr> violations;
+    AppendViolations(cells[index], source, /*needs_three_rows=*/false, violations);
+    is_small[index] = MakePredicate(kCoalesce, {MakeDisjunction(std::move(violations)), MakeBoolean(false)});
+    has_rows[index] = CompareCount(
+        kGreater, source.is_foreign ? AddConjunct(cells[index], source.is_foreign) : cells[index], 0);
+    is_large[index] = AddConjunct(has_rows[index], MakePredicate(kNot, {is_small[index]}));
+  }
+  std::vector<ExpressionPtr> lacks_pair;  // by condition
+  for (size_t bit = 1; bit < cells.size(); bit *= 2) {
+    std::vector<ExpressionPtr> pairs;
+    std::vector<ExpressionPtr> has_false_rows;
+    std::vector<ExpressionPtr> has_true_rows;
+    for (size_t index = 0; index < cells.size(); ++index) {
+      if ((index & bit) != 0) continue;
+      pairs.push_back(MakeConjunction({is_large[index], is_large[index | bit]}));
+      has_false_rows.push_back(has_rows[index]);
+      has_true_rows.push_back(has_rows[index | bit]);
+    }
+    lacks_pair.push_back(MakeConjunction({MakeDisjunction(has_false_rows), MakeDisjunction(has_true_rows),
+                                          MakePredicate(kNot, {MakeDisjunction(pairs)})}));
+  }
+  // Rows that all have one weight need a large cell too.
+  lacks_pair.push_back(MakePredicate(kNot, {MakeDisjunction(is_large)}));
+  return MakeConjunction({MakeDisjunction(is_small), MakeDisjunction(lacks_pair)});
 }
 
 ExpressionPtr CellCounter::CompareCount(Function comparison, const ExpressionPtr& cell, int row_count) {

@@ -7,6 +7,12 @@
 
 namespace tercet {
 
+// `key`, or a short hash of it, whose extremes are cheap.
+ExpressionPtr ShortenKey(const ExpressionPtr& key);
+
+// Holds if one of `tests` does.
+ExpressionPtr MakeDisjunction(std::vector<ExpressionPtr> tests);
+
 class CellCounter {
  public:
   // `input` replaces that of the Aggregate `plan`. `analyzer` and `next_id` must outlive the object.
@@ -15,6 +21,9 @@ class CellCounter {
   // Appends tests, of which one holds if `cell` has exactly one row or entity of `source`, or too few rows.
   void AppendViolations(ExpressionPtr cell, const HiddenSource& source, bool needs_three_rows,
                         std::vector<ExpressionPtr>& violations);
+  // Holds if the counts that `cells` divide, which are Cells::count_cells, can be combined so that they show
+  // one row or entity of `source`.
+  ExpressionPtr TestCountCells(const std::vector<ExpressionPtr>& cells, const HiddenSource& source);
   // Compares the number of rows in `cell` with `row_count`.
   ExpressionPtr CompareCount(Function comparison, const ExpressionPtr& cell, int row_count);
 

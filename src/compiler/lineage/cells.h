@@ -4,6 +4,7 @@
 // of the cells' totals (divisions.h), so no cell may rest on one row or one customer:
 //
 //   sum(x), sum(x) FILTER (p)      all rows;  p;  NOT p;  x <> 0 AND p;  x <> 0 AND NOT p
+//   count(*), avg(x)               all rows;  x IS NOT NULL;  x IS NULL;  x <> 0
 #pragma once
 
 #include <vector>
@@ -18,13 +19,19 @@ struct Cells {
   bool has_conditions = false;            // of the calls
   ColumnSet undeclared_keys;              // as from PlainFormChecker
   bool has_variance = false;              // which determines two values, so that a cell needs three rows
+  // Further cells, if several conditions divide the counts. Bit i of an index is the result of condition i.
+  std::vector<ExpressionPtr> count_cells;
+  // The distinct counts and row counts that the calls show, and the keys of distinct_counts.h among them.
+  std::vector<AggregateCall> counts;
+  std::vector<ExpressionPtr> distinct_keys;
 };
 
 // Appends the predicate of each cell that `cells` lack. Throws DetailError if they are too many.
 void AppendCells(const std::vector<Division>& divisions, std::vector<ExpressionPtr>& cells);
 
-// Also checks the groups, filters and joins. `rows` is the input of `aggregate`. Throws DetailError.
-Cells ListCells(const Aggregate& aggregate, const SummedRows& rows, const Catalog& catalog,
-                const std::string& recipient);
+// Also checks the groups, filters and joins. `rows` is the input of the Aggregate `plan`. The query tests its
+// `unread_columns` for a minimum at most. Throws DetailError.
+Cells ListCells(const PlanPtr& plan, const SummedRows& rows, const ColumnSet& unread_columns,
+                PlanAnalyzer& analyzer, const std::string& recipient);
 
 }  // namespace tercet

@@ -30,14 +30,22 @@ bool CanFailOrOverflow(const ExpressionPtr& condition) {
                              [&](Function function) { return ContainsCallOf(condition, function); });
 }
 
-// A type for the sums and differences of `terms`. That of wide DECIMALs is exact, as their released sums are;
-// it overflows, which fails the query, only for values of about 10^19 or more.
-SqlType FindCommonType(const std::vector<Term>& terms) {
+struct CommonType {
+  SqlType type = kDoubleType;
+  // If set, the terms are converted to `type` only where their magnitudes add up to less than this.
+  std::optional<double> magnitude_limit;
+};
+
+// A type for the sums and differences of `terms`. It is exact if they are, as their released sums are.
+// Without a magnitude_limit it overflows, which fails the query, only for values of about 10^19 or more.
+CommonType FindCommonType(const std::vector<Term>& terms) {
   constexpr int kMaxPrecision = 38;
+  constexpr double kRoundingMargin = 0.99;
+  if (terms.size() == 1) return {terms[0].value->type};
   int scale = 0;
   int integer_digit_count = 0;
   for (const auto& [value, is_subtracted] : terms) {
-    if (!IsIntegerOrDecimal(value->type)) return kDoubleType;
+    if (!IsIntegerOrDecimal(value->type)) return {};
     scale = std::max(scale, value->type.scale);
     const auto digit_count = static_cast<int>(GetTypeRange(value->type).maximum.get_str().size());
     integer_digit_count = std::max(integer_digit_count, digit_count - value->type.scale + 1);
@@ -45,10 +53,36 @@ SqlType FindCommonType(const std::vector<Term>& terms) {
   const bool is_narrow = integer_digit_count + scale <= kMaxInt64Precision;
   const bool has_hugeint =
       std::ranges::any_of(terms, [](const Term& term) { return term.value->type == kHugeintType; });
-  if (integer_digit_count + scale > kMaxPrecision && (has_hugeint || scale > kMaxInt64Precision))
-    return kDoubleType;
-  if (scale == 0) return is_narrow ? kBigintType : kHugeintType;
-  return MakeDecimalType(is_narrow ? kMaxInt64Precision : kMaxPrecision, scale);
+  CommonType common{scale == 0 ? (is_narrow ? kBigintType : kHugeintType)
+                               : MakeDecimalType(is_narrow ? kMaxInt64Precision : kMaxPrecision, scale)};
+  if (integer_digit_count + scale > kMaxPrecision && (has_hugeint || scale > kMaxInt64Precision)) {
+    BigInt limit;
+    mpz_ui_pow_ui(limit.get_mpz_t(), 10, kMaxPrecision - scale);
+    common.magnitude_limit = kRoundingMargin * limit.get_d();
+  }
+  return common;
+}
+
+// The sum of the magnitudes of the DOUBLE `operands`, each times `factor`.
+ExpressionPtr AddMagnitudes(const std::vector<ExpressionPtr>& operands, double factor) {
+  using enum Function;
+  ExpressionPtr sum;
+  for (const ExpressionPtr& operand : operands) {
+    const ExpressionPtr magnitude = MakeFunction(
+        kMultiply, {MakeFunction(kAbs, {operand}, kDoubleType), MakeConstant(factor, kDoubleType)},
+        kDoubleType);
+    sum = sum ? MakeFunction(kAdd, {sum, magnitude}, kDoubleType) : magnitude;
+  }
+  return sum;
+}
+
+ExpressionPtr AddTerms(const std::vector<Term>& terms, const std::vector<ExpressionPtr>& operands) {
+  ExpressionPtr sum = operands[0];
+  for (size_t index = 1; index < terms.size(); ++index) {
+    sum = MakeFunction(terms[index].is_subtracted ? Function::kSubtract : Function::kAdd,
+                       {sum, operands[index]}, sum->type);
+  }
+  return sum;
 }
 
 class DivisionLister {
@@ -126,30 +160,35 @@ class DivisionLister {
     return MakeCase({is_summed, value, MakeConstant({}, value->type)});
   }
 
+  std::vector<ExpressionPtr> ConvertTerms(const std::vector<Term>& terms, const SqlType& type) const {
+    std::vector<ExpressionPtr> operands;
+    for (const Term& term : terms) {
+      ExpressionPtr& operand = operands.emplace_back(MakeCast(RestrictValue(term.value), type));
+      if (terms.size() > 1) operand = MakeFunction(Function::kCoalesce, {operand, MakeZero(type)}, type);
+    }
+    return operands;
+  }
+
   void SetAmount(const std::vector<Term>& terms, Division& division) const {
     using enum Function;
-    const SqlType type = terms.size() == 1 ? terms[0].value->type : FindCommonType(terms);
-    std::vector<ExpressionPtr> operands;
-    for (const auto& [value, is_subtracted] : terms) {
-      ExpressionPtr operand = MakeCast(RestrictValue(value), type);
-      if (terms.size() > 1) operand = MakeFunction(kCoalesce, {operand, MakeZero(type)}, type);
-      division.amount =
-          operands.empty() ? operand
-                           : MakeFunction(is_subtracted ? kSubtract : kAdd, {division.amount, operand}, type);
-      operands.push_back(operand);
-    }
+    const auto [type, magnitude_limit] = FindCommonType(terms);
     division.value_count = terms.size();
+    division.amount = AddTerms(terms, ConvertTerms(terms, type));
     division.is_nonzero = MakePredicate(kNotEqual, {division.amount, MakeZero(type)});
-    if (type != kDoubleType || terms.size() == 1) return;
+    if (terms.size() == 1 || (type != kDoubleType && !magnitude_limit)) return;
     // DOUBLE terms that cancel leave a rounding error, in proportion to their magnitudes.
     constexpr double kRelativeError = 1e-12;
-    ExpressionPtr error;
-    for (const ExpressionPtr& operand : operands) {
-      const ExpressionPtr term_error = MakeFunction(
-          kMultiply, {MakeFunction(kAbs, {operand}, type), MakeConstant(kRelativeError, type)}, type);
-      error = error ? MakeFunction(kAdd, {error, term_error}, type) : term_error;
-    }
-    division.is_nonzero = MakePredicate(kGreater, {MakeFunction(kAbs, {division.amount}, type), error});
+    const std::vector<ExpressionPtr> operands = ConvertTerms(terms, kDoubleType);
+    const ExpressionPtr error = AddMagnitudes(operands, kRelativeError);
+    division.amount = AddTerms(terms, operands);
+    const ExpressionPtr exceeds_error =
+        MakePredicate(kGreater, {MakeFunction(kAbs, {division.amount}, kDoubleType), error});
+    division.is_nonzero =
+        magnitude_limit
+            ? MakeCase({MakePredicate(kLess,
+                                      {error, MakeConstant(*magnitude_limit * kRelativeError, kDoubleType)}),
+                        division.is_nonzero, exceeds_error})
+            : exceeds_error;
   }
 
   const std::vector<Summand>& summands_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "compiler/lineage/column_cardinality.h"
 #include "compiler/lineage/summand.h"
@@ -81,10 +82,6 @@ bool PlainFormChecker::HasDeclaredCustomers(ColumnId column) const {
   return !ListEntityColumns(catalog_, GetTable(column), GetTable(column).keys).empty();
 }
 
-bool PlainFormChecker::IsNullable(ColumnId column) const {
-  return GetTable(column).columns[origins_.at(column).column].is_nullable;
-}
-
 bool PlainFormChecker::IsDeclaredIdentifier(ColumnId column) const {
   const TableDefinition& table = GetTable(column);
   const size_t index = origins_.at(column).column;
@@ -153,9 +150,23 @@ void PlainFormChecker::CheckLookups(const ColumnSet& columns, std::string_view u
   }
 }
 
+void PlainFormChecker::CountMatchedCustomers(const ExpressionPtr& key, const ExpressionPtr& other_key) {
+  const ExpressionPtr other = StripLosslessCasts(other_key);
+  if (!IsColumn(other) || !origins_.contains(other->column) || IsHidden(other->column) ||
+      GetTable(other->column).is_public || !IsDeclaredIdentifier(other->column))
+    return;
+  ExpressionPtr value = key;
+  for (ExpressionPtr previous; previous != value;)
+    previous = std::exchange(value, ResolveColumn(StripLosslessCasts(value), rows_.definitions));
+  if (!IsColumn(value)) throw DetailError("a join matches a customer's key with a computed value");
+  if (!IsHidden(value->column) || CanNameEntity(catalog_, origins_.at(value->column)))
+    undeclared_keys_.insert(value->column);
+}
+
 void PlainFormChecker::CheckJoin(const KeyMatch& match) {
   ColumnSet determinants;
   for (size_t index = 0; index < match.keys.size(); ++index) {
+    CountMatchedCustomers(match.keys[index], match.other_keys[index]);
     Operands operands = TraceOperands(match.keys[index]);
     if (operands.hidden.empty()) {
       determinants.merge(operands.determinants);
@@ -178,6 +189,7 @@ void PlainFormChecker::CheckJoin(const KeyMatch& match) {
     if (names_entity) undeclared_keys_.insert(column);
   }
   if (determinants.size() > 1) RefuseSeveralColumns();
+  grouping_columns_.insert(determinants.begin(), determinants.end());
   for (const ColumnId column : match.looked_up_columns) lookup_keys_[column] = determinants;
 }
 
@@ -193,7 +205,9 @@ void PlainFormChecker::CheckRows() {
   std::vector<ExpressionPtr> conjuncts;
   for (const ExpressionPtr& conjunct : rows_.conjuncts)
     AppendConjuncts(conjunct, rows_.definitions, conjuncts);
-  for (const ExpressionPtr& conjunct : conjuncts) CheckTest(conjunct);
+  for (const ExpressionPtr& conjunct : conjuncts) {
+    if (const std::optional<ColumnId> column = CheckTest(conjunct)) grouping_columns_.insert(*column);
+  }
   // A subquery without hidden columns can select a customer for the rows that it is joined with.
   for (const KeyMatch& match : rows_.matches) {
     for (const PlanPtr& node : ListNodes(match.other)) {
@@ -216,9 +230,38 @@ void PlainFormChecker::CheckSummedColumn(ColumnId column) const {
   }
 }
 
-void PlainFormChecker::CheckDistinctColumn(ColumnId column) const {
-  if (IsDeclaredIdentifier(column)) return;
+std::vector<ExpressionPtr> PlainFormChecker::ListDefaultValues(const ExpressionPtr& column,
+                                                               const ValueBounds& bounds) const {
+  const SqlType& type = column->type;
+  if (!bounds.domain && !HasFewValues(catalog_, origins_.at(column->column), recipient_)) return {};
+  if (!IsExactType(type)) return {MakeConstant(1.0, type)};
+  BigInt one;
+  mpz_ui_pow_ui(one.get_mpz_t(), 10, type.scale);
+  std::set<BigInt> values = {one};
+  if (bounds.domain || GetTable(column->column).columns[origins_.at(column->column).column].range)
+    values.insert({bounds.range.minimum, bounds.range.maximum});
+  std::vector<ExpressionPtr> constants;
+  for (const BigInt& value : values) {
+    if (value != 0 && bounds.range.Contains({value, value})) constants.push_back(MakeConstant(value, type));
+  }
+  return constants;
+}
+
+void PlainFormChecker::CheckDistinctColumn(ColumnId column, bool is_plain_minimum) const {
+  if (!origins_.contains(column)) throw DetailError("it counts the distinct values of a computed column");
   const TableDefinition& table = GetTable(column);
+  if (IsDeclaredIdentifier(column)) {
+    // The recipient can give one row a key of its own, and all others a common one. The count then marks the
+    // group of that row, which must follow from the join's key alone.
+    if (IsHidden(column) ||
+        (is_plain_minimum && std::ranges::includes(lookup_keys_.at(column), grouping_columns_)))
+      return;
+    throw DetailError(fmt::format(
+        "it counts the distinct values of {}.{}, which are not hidden and can mark the group of one chosen "
+        "row; "
+        "such a count may only be a minimum in HAVING, with groups and filters on that table's columns",
+        table.name, table.columns[origins_.at(column).column].name));
+  }
   throw DetailError(fmt::format(
       "it counts the distinct values of {}.{}, which is no identifier in `keys` or `unique`, so that one row "
       "with a rare value marks its group",
@@ -226,6 +269,7 @@ void PlainFormChecker::CheckDistinctColumn(ColumnId column) const {
 }
 
 void PlainFormChecker::CheckLabel(const ExpressionPtr& label) {
+  grouping_columns_.merge(TraceOperands(label).determinants);
   if (label->type == kBooleanType) {
     CheckTest(label);
     return;

@@ -13,6 +13,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "compiler/lineage/summed_rows.h"
 
@@ -28,15 +29,17 @@ class PlainFormChecker {
   void CheckRows();
   // Checks a hidden column that a call sums or averages.
   void CheckSummedColumn(ColumnId column) const;
-  // Checks a hidden column whose distinct values a call counts.
-  void CheckDistinctColumn(ColumnId column) const;
+  // Checks a column whose distinct values a call counts. `is_plain_minimum` if that call has no condition,
+  // and is only tested for a minimum. It must follow CheckLabel.
+  void CheckDistinctColumn(ColumnId column, bool is_plain_minimum) const;
   void CheckLabel(const ExpressionPtr& label);
   // Returns the hidden column on which `test` depends.
   std::optional<ColumnId> CheckTest(const ExpressionPtr& test);
 
-  bool IsNullable(ColumnId column) const;
+  // The values that `column`, a summed one, may have in nearly all rows: none unless it has few values.
+  std::vector<ExpressionPtr> ListDefaultValues(const ExpressionPtr& column, const ValueBounds& bounds) const;
 
-  // The hidden columns that the checked forms use as they would a customer's ID, whether or not it is one.
+  // The columns that the checked forms use as they would a customer's ID, whether or not it is one.
   const ColumnSet& GetUndeclaredKeys() const { return undeclared_keys_; }
 
  private:
@@ -60,6 +63,8 @@ class PlainFormChecker {
   ColumnId GetPlainColumn(const ExpressionPtr& value) const;
   void CheckLookups(const ColumnSet& columns, std::string_view use) const;
   void CheckJoin(const KeyMatch& match);
+  // Counts `key` as a customer's ID if `other_key` is the declared one of a table without hidden columns.
+  void CountMatchedCustomers(const ExpressionPtr& key, const ExpressionPtr& other_key);
   // Adds to `comparisons` those in `test` that read a hidden column.
   void CollectComparisons(const ExpressionPtr& test, std::set<ExpressionPtr>& visited,
                           std::set<ExpressionPtr>& comparisons) const;
@@ -73,6 +78,7 @@ class PlainFormChecker {
   std::map<ColumnId, ColumnSet> lookup_keys_;    // the determinants of each column that a join looks up
   std::map<ColumnId, ColumnId> key_copies_;      // the looked up columns that equal a hidden one
   ColumnSet undeclared_keys_;
+  ColumnSet grouping_columns_;  // the hidden columns that decide whether a row is in a group
 };
 
 }  // namespace tercet

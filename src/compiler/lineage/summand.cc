@@ -143,7 +143,7 @@ std::vector<Summand> ListSummands(const AggregateCall& call, const Substitution&
     return {argument, present};
   }
   const ExpressionPtr tested = argument.value ? argument.value : argument.boolean_operand;
-  if (tested && !(IsColumn(tested) && stored_columns.contains(tested->column)))
+  if (tested && !(IsColumn(tested) && (call.is_distinct || stored_columns.contains(tested->column))))
     present.conditions.push_back(MakePredicate(Function::kIsNotNull, {tested}));
   present.value = nullptr;
   if (IsCount(call)) return {present};

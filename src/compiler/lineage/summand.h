@@ -47,7 +47,8 @@ Summand ParseSummand(const ExpressionPtr& expression, const Substitution& defini
 Summand ParseArgument(const AggregateCall& call, const Substitution& definitions = {});
 
 // The sums that `call`, a count, sum or average, shows: its argument, and that of the rows in which it is not
-// NULL. Where one of `stored_columns` is NULL is not the query's choice, and is no condition.
+// NULL. Where one of `stored_columns` or the key of a distinct count is NULL is not the query's choice, and
+// is no condition.
 std::vector<Summand> ListSummands(const AggregateCall& call, const Substitution& definitions,
                                   const ColumnSet& stored_columns);
 

@@ -17,13 +17,18 @@ bool HasForeignDriver(const SummedRows& rows) {
       rows.sources, [](const HiddenSource& source) { return !source.row_key && !source.is_foreign; });
 }
 
-// The entity columns of `table` whose distinct values a cell needs. Where customers are named, two of them
-// imply two values of a `unique` column. So do two rows of one owner.
+HiddenSource& GetDriver(SummedRows& rows) {
+  const auto driver =
+      std::ranges::find_if(rows.sources, [](const HiddenSource& source) { return !source.row_key; });
+  return driver == rows.sources.end() ? rows.sources.front() : *driver;
+}
+
+// The entity columns of `table` whose distinct values a cell needs. Two rows of one owner imply two values of
+// a `unique` column, but those of two owners do not.
 std::set<size_t> ListCountedColumns(const Catalog& catalog, const TableDefinition& table) {
   std::set<size_t> columns = ListEntityColumns(catalog, table, table.keys);
   std::vector<std::vector<size_t>> unique_keys = table.unique_keys;
-  if (table.owners.size() == 1 ||
-      std::ranges::any_of(columns, [&](size_t column) { return !table.columns[column].is_nullable; })) {
+  if (table.owners.size() == 1) {
     std::erase_if(unique_keys, [&](const std::vector<size_t>& key) {
       return std::ranges::count_if(key, [&](size_t column) { return !IsOwnerColumn(table, column); }) == 1;
     });
@@ -159,7 +164,7 @@ class RowTracer {
   }
 
   // Makes `plan` output the entity columns that its private tables declare in `keys`, and returns those that
-  // are not in `join_key`. std::nullopt if it cannot output one.
+  // are not in `join_key`, whose other side PlainFormChecker counts. std::nullopt if it cannot output one.
   std::optional<ColumnSet> AddCustomerColumns(PlanPtr& plan, const std::vector<ExpressionPtr>& join_key) {
     const Catalog& catalog = analyzer_.GetCatalog();
     ColumnSet customers;
@@ -189,10 +194,7 @@ class RowTracer {
   void CountCustomers(SummedRows& lookup, const std::vector<ExpressionPtr>& key, SummedRows& rows) {
     std::optional<ColumnSet> customers = AddCustomerColumns(lookup.plan, key);
     rows.has_uncounted_customers |= !customers;
-    if (!customers) return;
-    const auto driver =
-        std::ranges::find_if(rows.sources, [](const HiddenSource& source) { return !source.row_key; });
-    (driver == rows.sources.end() ? rows.sources.front() : *driver).entity_columns.merge(*customers);
+    if (customers) GetDriver(rows).entity_columns.merge(*customers);
   }
 
   bool IsUnique(const SummedRows& rows, const std::vector<ExpressionPtr>& key) {
@@ -224,6 +226,16 @@ std::multiset<std::string> ListHiddenScans(const PlanPtr& plan, const std::set<s
   if (scan != nullptr && hidden_tables.contains(scan->table)) tables.insert(scan->table);
   for (const PlanPtr& input : plan->inputs) tables.merge(ListHiddenScans(input, hidden_tables));
   return tables;
+}
+
+void AddEntityColumns(const ColumnSet& columns, SummedRows& rows) {
+  for (const ColumnId column : columns) {
+    for (HiddenSource& source : rows.sources) {
+      if (source.columns.contains(column)) source.entity_columns.insert(column);
+    }
+    if (!rows.hidden_columns.contains(column) && GetColumns(rows.plan).contains(column))
+      GetDriver(rows).entity_columns.insert(column);
+  }
 }
 
 SummedRows TraceSummedRows(const PlanPtr& plan, const std::set<std::string>& hidden_tables,

@@ -51,6 +51,10 @@ struct SummedRows {
 // The scans of `hidden_tables` in the tree `plan`, by table name.
 std::multiset<std::string> ListHiddenScans(const PlanPtr& plan, const std::set<std::string>& hidden_tables);
 
+// Makes each of `columns` that `rows` output an entity column: of its source, or if it is looked up, of the
+// source whose rows are not repeated.
+void AddEntityColumns(const ColumnSet& columns, SummedRows& rows);
+
 // `plan` defines each column once, with IDs below `next_id`. Throws DetailError.
 SummedRows TraceSummedRows(const PlanPtr& plan, const std::set<std::string>& hidden_tables,
                            const std::string& recipient, PlanAnalyzer& analyzer, ColumnId& next_id);

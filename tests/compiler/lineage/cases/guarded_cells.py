@@ -188,6 +188,22 @@ def case_rule_misses_equal_expression(federation: Federation) -> None:
         )
 
 
+def case_rule_misses_factor_and_nulls(federation: Federation) -> None:
+    """Under `min_count = 10`, no factor in a subtotal and no count of a column isolates one borrower."""
+    columns = {**STATUS_COLUMNS, "fee": ("INTEGER", "nullif(id, 700)")}
+    start_loans(federation, columns, rules="disclosure_rules.borrower = { min_count = 10 }")
+    subtotals = (
+        "FROM (SELECT borrower, sum(amount{}) AS due, sum(paid * 0.001) AS paid FROM loans GROUP BY 1)"
+    )
+    rows = run_sql(federation, f"SELECT sum(due) - 1000 * sum(paid) {subtotals.format('')}", "--allow-detail")
+    check_hidden(rows, [get_amount(700)], "the amount of the only open loan")
+    sql = f"SELECT sum(due), sum(paid) {subtotals.format(' * 0.001')} WHERE due = paid"
+    check_condition(run_sql(federation, sql, "--allow-detail"), "sums under equal factors", "no row")
+    for call in ("count(fee)", "avg(fee)"):
+        rows = run_sql(federation, f"SELECT bank, count(*), {call} FROM loans GROUP BY 1", "--allow-detail")
+        check_condition(sorted(row[0] for row in rows) == ["1", "2"], f"no row of bank 3 with {call}", rows)
+
+
 def case_distinct_count_marks_chosen_row(federation: Federation) -> None:
     """`count(DISTINCT bank)` does not mark the score of one chosen borrower among another bank's loans."""
     start_loans(

@@ -7,18 +7,18 @@ from support import Federation, check_condition
 CUSTOMER_TOTAL = 2 * (get_amount(154) + get_amount(155))
 
 
-def start_payments(federation: Federation) -> None:
-    """Delivers the recipient's 400 accounts of 200 customers, and one payment per account at c and d."""
+def start_payments(federation: Federation, account_owner: str = "a") -> None:
+    """Delivers 400 accounts of 200 customers, and one payment per account at c and d."""
     start_federation(
         federation,
         "CREATE TABLE accounts (account BIGINT NOT NULL, customer BIGINT NOT NULL,"
         " branch VARCHAR NOT NULL);\n"
         "CREATE TABLE payments (account BIGINT NOT NULL, amount INTEGER NOT NULL);",
-        '[tables.accounts]\nowners = ["a"]\nunique = [["account"]]\nkeys = [["customer"]]\n'
+        f'[tables.accounts]\nowners = ["{account_owner}"]\nunique = [["account"]]\nkeys = [["customer"]]\n'
         '[tables.payments]\nowners = ["c", "d"]\nkeys = [["account"]]\n',
     )
     federation.load_table(
-        "a",
+        account_owner,
         "accounts",
         """SELECT i AS account, i // 2 AS customer,
         if(customer = 77, 'Bern', if(customer < 100, 'Zurich', 'Basel')) AS branch FROM range(400) AS n(i)""",
@@ -103,6 +103,49 @@ def case_advised_minimum_is_refused(federation: Federation) -> None:
     check_condition(result.exit_code == 0 and len(result.parse_rows()) == 2, "2 branches", result)
 
 
+def case_advised_minimum_of_hidden_key(federation: Federation) -> None:
+    """So does that of a key in a bank's table, whose rows the join repeats."""
+    start_payments(federation, account_owner="b")
+    rows = run_sql(
+        federation,
+        "SELECT branch, sum(amount) FROM payments JOIN accounts USING (account) WHERE amount > 0 GROUP BY 1 "
+        "HAVING count(DISTINCT customer) >= 3",
+    )
+    check_condition(len(rows) == 2, "2 branches", rows)
+
+
+def case_minimum_of_own_key_marks_chosen_row(federation: Federation) -> None:
+    """A minimum of the recipient's own keys does not show the hidden label of the row with a third key."""
+    start_loans(
+        federation,
+        {"score": ("INTEGER NOT NULL", "300 + id % 5")},
+        "CREATE TABLE register (lei VARCHAR NOT NULL, parent BIGINT NOT NULL);",
+        '[tables.register]\nowners = ["a"]\nunique = [["lei"]]\nkeys = [["parent"]]\n',
+    )
+    select = "SELECT 'LEI' || i AS lei, if(i = 707, 2, i % 2) AS parent FROM range(900) AS n(i)"
+    federation.load_table("a", "register", select)
+    for clauses in ("GROUP BY score HAVING", "WHERE score = 302 HAVING"):
+        sql = f"SELECT count(*) FROM loans JOIN register USING (lei) {clauses} count(DISTINCT parent) >= 3"
+        check_condition(not approve_file(federation, federation.write_query(sql)), "a refusal", sql)
+
+
+def case_tolerance_hides_difference_of_widest_types(federation: Federation) -> None:
+    """Nor is the difference of HUGEINT sums, or of those with over 18 decimal digits, ever rounded to 0."""
+    columns = {}
+    for prefix, sql_type in (("huge", "HUGEINT"), ("fine", "DECIMAL(38,20)")):
+        columns[f"{prefix}_principal"] = (f"{sql_type} NOT NULL", "300000000000000 + id * 7919")
+        columns[f"{prefix}_total"] = (
+            f"{sql_type} NOT NULL",
+            "300000000000000 + id * 7919 + if(id = 700, 43, 0)",
+        )
+    start_loans(federation, columns)
+    for prefix in ("huge", "fine"):
+        sql = f"SELECT sum({prefix}_total) - sum({prefix}_principal) FROM loans"
+        check_hidden(run_sql(federation, sql), [43], f"the penalty of loan 700 by `{prefix}_total`")
+        rows = run_sql(federation, f"{sql} WHERE bank < 3")
+        check_condition(rows and float(rows[0][0]) == 0, "a difference of 0", rows)
+
+
 def check_report_is_released(federation: Federation, control: str, output: str) -> None:
     """Checks two select lists on loans whose columns n0 to n4 are each NULL in about 10% of the rows."""
     columns = {
@@ -119,6 +162,14 @@ def case_completeness_report_is_withheld(federation: Federation) -> None:
     """Counts of three nullable columns per bank are released if each has dozens of NULLs."""
     check_report_is_released(
         federation, "bank, count(*), count(n0)", "bank, count(*), count(n0), count(n1), count(n2)"
+    )
+
+
+def case_five_counts_are_an_aggregate(federation: Federation) -> None:
+    """So are counts of five nullable columns, and averages of three."""
+    counts = ", ".join(f"count(n{index})" for index in range(5))
+    check_report_is_released(
+        federation, "bank, count(*), avg(n0), avg(n1), avg(n2)", f"bank, count(*), {counts}"
     )
 
 

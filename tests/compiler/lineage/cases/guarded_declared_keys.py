@@ -1,0 +1,76 @@
+"""The guard counts each declared customer key, and the rows in which a summed flag is not set."""
+
+from loan_federation import approve_file, run_sql, start_federation
+from support import Federation, check_condition, is_refusal
+
+
+def check_withheld(federation: Federation, sql: str) -> None:
+    query_file = federation.write_query(sql)
+    check_condition(approve_file(federation, query_file), "the approvals", sql)
+    result = federation.run_query(query_file)
+    check_condition(is_refusal(result, "withheld"), f"a withheld answer to `{sql}`", result)
+
+
+def case_customer_key_of_lookup(federation: Federation) -> None:
+    """One customer's total is withheld if only the last joined table declares the key of its join."""
+    start_federation(
+        federation,
+        "CREATE TABLE payments (account BIGINT NOT NULL, payer BIGINT NOT NULL, amount INTEGER NOT NULL);"
+        "CREATE TABLE accounts (account BIGINT NOT NULL, customer BIGINT NOT NULL);"
+        "CREATE TABLE customers (customer BIGINT NOT NULL, sector VARCHAR NOT NULL);",
+        '[tables.payments]\nowners = ["b", "c"]\nkeys = [["account"]]\n'
+        '[tables.accounts]\nowners = ["a"]\nunique = [["account"]]\n'
+        '[tables.customers]\nowners = ["a"]\nunique = [["customer"]]\nkeys = [["customer"]]\n',
+    )
+    for owner in "bc":
+        select = "SELECT i AS account, i // 4 AS payer, (1000 + i)::INTEGER AS amount FROM range(400) n(i)"
+        federation.load_table(owner, "payments", select)
+    federation.load_table("a", "accounts", "SELECT i AS account, i // 4 AS customer FROM range(400) n(i)")
+    select = "SELECT i AS customer, if(i = 7, 'airline', 'retail') AS sector FROM range(100) n(i)"
+    federation.load_table("a", "customers", select)
+    for source in (
+        "JOIN accounts USING (account) JOIN customers USING (customer) WHERE sector = '{}'",
+        "JOIN accounts USING (account) WHERE customer IN "
+        "(FROM customers SELECT customer WHERE sector = '{}')",
+        "JOIN customers ON customer = payer WHERE sector = '{}'",
+    ):
+        sql = f"SELECT sum(amount) FROM payments {source}"
+        check_withheld(federation, sql.format("airline"))
+        rows = run_sql(federation, sql.format("retail"))
+        check_condition(
+            rows == [[str(2 * sum(1000 + i for i in range(400) if i // 4 != 7))]], "a total", rows
+        )
+
+
+def start_exposures(federation: Federation) -> None:
+    """Each customer has a row at two banks. Customer 7 is the only airline, with the only default, at c."""
+    start_federation(
+        federation,
+        "CREATE TABLE exposures (customer BIGINT NOT NULL, account BIGINT NOT NULL, sector VARCHAR NOT NULL, "
+        "is_performing INTEGER NOT NULL, stage INTEGER NOT NULL, amount INTEGER NOT NULL);",
+        '[tables.exposures]\nowners = ["b", "c"]\nunique = [["customer"]]\nkeys = [["account"]]\n'
+        "domains.stage = [2, 5]\n",
+    )
+    for index, owner in enumerate("bc"):
+        federation.load_table(
+            owner,
+            "exposures",
+            f"""SELECT i AS customer, 2 * i + {index} AS account, if(i = 7, 'airline', 'retail') AS sector,
+            (account <> 15)::INTEGER AS is_performing, 5 - 3 * is_performing AS stage,
+            (1000 + i)::INTEGER AS amount FROM range(600) n(i)""",
+        )
+
+
+def case_unique_customer_beside_key(federation: Federation) -> None:
+    """A `unique` customer ID counts across owners, also if the table has another key."""
+    start_exposures(federation)
+    check_withheld(federation, "SELECT sector, sum(amount) FROM exposures GROUP BY 1")
+
+
+def case_integer_flag_marks_single_row(federation: Federation) -> None:
+    """A count beside the sum of a flag, or of a column with two values, does not count one row."""
+    start_exposures(federation)
+    for output in ("count(*) - sum(is_performing)", "avg(is_performing)", "sum(stage) - 2 * count(*)"):
+        check_withheld(federation, f"SELECT {output} FROM exposures")
+    rows = run_sql(federation, "SELECT count(*), sum(is_performing) FROM exposures WHERE sector = 'retail'")
+    check_condition(rows == [["1198", "1198"]], "equal totals", rows)
