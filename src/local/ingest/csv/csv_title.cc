@@ -103,7 +103,8 @@ class TitleChecker {
       const size_t value_count = CountFilledFields(record);
       if (value_count == 0 || record.fields.size() == 1) continue;
       if (has_unknown_key) return *first_index;
-      if (value_count == 1) continue;
+      // Only the header's separator may be padding. Another one may precede the NULL of a row.
+      if (value_count == 1 && (!first_index || separator == layout_.dialect.separator)) continue;
       const std::string_view key = std::ranges::find_if_not(record.fields, IsBlankField)->text;
       has_unknown_key = !IsTitleKey(key) || !keys.emplace(key).second;
       if (has_unknown_key && first_index) return *first_index;

@@ -82,7 +82,8 @@ TEST(CsvLostRowsTest, RefusesAnEarlierExportOfAnyLength) {
        {"Kunde;Betrag\nAlder;1,5\n", "Kunde,Ort\nAlder,York\n", "Kunde|Betrag\nAlder|\n",
         "Kunde\tNr\tOrt\nBo\tA\tYork\n", "Loans\n\nClient, City\n\nAlder, York\n\n",
         "Date;Sum\n2026-01-05;7\n", "Type;Code\nAccount;A\nAccount;B\n",
-        "\"Kunde\";\"Ort\"\n\"Al\nder\";\"York\"\n", "Alder;1.5\n", "Nr\n17\n18\n"}) {
+        "\"Kunde\";\"Ort\"\n\"Al\nder\";\"York\"\n", "Alder;1.5\n", "Account;Balance\n4711;\n",
+        "Nr\n17\n18\n"}) {
     for (const CsvFormat& format : {CsvFormat{}, {.separator = ","}}) {
       EXPECT_THAT(ReadCsv(kAmount, first_export + "name,amount\nElm,5\n", format),
                   HasSubstr("state --title-lines"))
