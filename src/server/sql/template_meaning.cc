@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <limits>
 #include <ranges>
+#include <regex>
 #include <set>
 
 #include "plan/public_database.h"
@@ -56,6 +57,21 @@ bool IgnoresWidthAndScale(const std::string& name) {
   return kNames.contains(name);
 }
 
+// Whether the function `name` treats a DATE as the TIMESTAMP of its midnight.
+bool IgnoresDateType(const std::string& name) {
+  static const std::set<std::string> kNames = {
+      "date_part", "datepart", "date_trunc", "datetrunc", "date_diff", "datediff",  "date_sub",
+      "datesub",   "year",     "quarter",    "month",     "week",      "day",       "dayofweek",
+      "dayofyear", "isodow",   "last_day",   "epoch",     "dayname",   "monthname", "strftime"};
+  return kNames.contains(name) || IgnoresWidthAndScale(name);
+}
+
+bool HasTimeOfDay(const std::string& text) {
+  static const std::regex kPattern(R"(\d[ T](?=\d\d?:)[0:.]*[1-9])");
+  constexpr size_t kMaxLength = 64;
+  return std::regex_search(text.substr(0, kMaxLength), kPattern);
+}
+
 bool CanOverflow(const std::string& name) {
   static const std::set<std::string> kNames = {"+", "-", "*", "abs", "add", "subtract", "multiply"};
   return kNames.contains(name);
@@ -72,6 +88,8 @@ json ListOperandTypes(const json& expression) {
   for (const json& child : expression.at("children")) {
     const json& type = GetType(child);
     types.push_back(GetTypeFamily(type));
+    if (types.back() == "TIMESTAMP" && name.is_string() && !IgnoresDateType(name))
+      types.back() = type.at("id");
     if (types.back() != "exact" || !name.is_string() || IgnoresWidthAndScale(name)) continue;
     // median interpolates at its argument's scale, and bit_count counts in its width.
     const bool is_scalar = expression.at("expression_class") == "BOUND_FUNCTION";
@@ -264,6 +282,9 @@ class PlanOutline {
     // A string that is compared with a number is rounded to that number's scale.
     if (outline != kConstant) return {family, outline, GetScale(cast.at("return_type"))};
     const json text = FindConstantValue(child);
+    // A cast of the same text to DATE would drop it.
+    if (cast.at("return_type").at("id") == "TIMESTAMP" && text.is_string() && HasTimeOfDay(text))
+      return "time of day";
     const bool is_rounded =
         family == "exact" && text.is_string() && CountFractionDigits(text) > GetScale(cast.at("return_type"));
     return is_rounded ? json{family, text, GetTypeFamily(GetType(child))} : outline;

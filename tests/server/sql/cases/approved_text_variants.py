@@ -1,6 +1,6 @@
 """Which texts an approval covers."""
 
-from datetime import date
+from datetime import date, datetime
 
 from clients import approve_sql, check_sql, execute_sql, open_connection, start_trades
 from support import Federation, check_condition, check_rows, check_success, is_refusal
@@ -95,3 +95,21 @@ def case_argument_beside_wide_sum(federation: Federation) -> None:
     result = federation.run_query(query_file, "--param=low=0.004")
     check_condition(is_refusal(result, "would be rounded"), "a refusal", result)
     check_rows(federation.run_query(query_file, "--param=low=0.04"), [["40.04"]])
+
+
+def case_timestamp_for_other_type(federation: Federation) -> None:
+    """A TIMESTAMP matches no template that drops its time, or that selects another overload for a DATE."""
+    start_trades(federation)
+    midnight = datetime(2027, 1, 9)
+    with open_connection(federation) as connection:
+        for declaration, condition, value, expected_count in (
+            ("VARCHAR BETWEEN '2027' AND '2028'", "trade_date = {}", datetime(2027, 1, 9, 6), None),
+            ("VARCHAR BETWEEN '2027' AND '2028'", "trade_time = {}", datetime(2027, 1, 9, 6), 1),
+            ("DATE IN ('2027-01-09')", "trade_time < time_bucket(INTERVAL 5 HOUR, {})", midnight, None),
+            ("DATE IN ('2027-01-09')", "trade_time < date_trunc('day', {})", midnight, 4),
+        ):
+            sql = f"SELECT count(*) FROM t WHERE {condition}"
+            approve_sql(federation, f"-- param $value {declaration}\n" + sql.format("$value"))
+            rows = execute_sql(connection, sql.format("%s"), [value])
+            is_expected = "42501" in rows if expected_count is None else rows == [(expected_count,)]
+            check_condition(is_expected, expected_count or "42501", f"{rows} for {sql}")
