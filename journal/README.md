@@ -164,6 +164,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [The baseline](baseline.md)
 - [Figures before the cost-based planner](first_release_figures.md)
+- [Where the example night's time goes](time_profile.md)
 - [The runs at 2.4 billion rows](full_scale_run.md)
 - [The register night: cost before any change](register_baseline.md)
 - [The supervision night: baseline](supervision_baseline.md)
