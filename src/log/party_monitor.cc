@@ -8,6 +8,18 @@
 #include "common/threads.h"
 
 namespace tercet {
+namespace {
+
+bool IsLogRunning(const LogContext& context, const std::stop_token& stop_token) {
+  try {
+    context.call(context.parties[0], kAwaitHeartbeat, nullptr, context.timeouts.poll_interval, stop_token);
+    return true;
+  } catch (const std::exception&) {
+    return false;
+  }
+}
+
+}  // namespace
 
 PartyMonitor::PartyMonitor(const LogContext& context, LogReplica& replica, std::stop_token stop_token)
     : context_(context), replica_(replica), stop_token_(std::move(stop_token)) {}
@@ -103,7 +115,10 @@ void PartyMonitor::ReconcileRemainingReplicas() {
     if (is_unreachable_[party] && (!absent || outage_nanoseconds_[party] > outage_nanoseconds_[*absent]))
       absent = party;
   }
-  if (!absent) return;
+  // The epoch would interrupt a log that runs, as it does while only this organization cannot reach a party.
+  if (!absent || IsLogRunning(context_, stop_token_) ||
+      ProbeCoordinator(context_.parties[*absent], context_.timeouts.poll_interval))
+    return;
   RunSequencerWithout(context_.parties[*absent], [&](Sequencer& sequencer) {
     const bool was_ready = replica_.HasReconciled();
     try {

@@ -72,6 +72,24 @@ TEST_F(ReplacementTest, PartyThatOneSurvivorReachesStays) {
   EXPECT_EQ(GetSummary(1).replacement_entry.index, 0);
 }
 
+TEST_F(ReplacementTest, RestartedStandbyDoesNotInterruptARunningLog) {
+  const auto promise_count = std::make_shared<std::atomic<int>>(0);
+  const auto has_probed = std::make_shared<std::atomic<bool>>(false);
+  // The standby cannot reach party 2, and is still unreconciled when it notices that.
+  const auto filter = [promise_count, has_probed](const LogMessage& message) {
+    if (message.sender != kStandby) return Delivery::kNormal;
+    if (message.type.name == kPromiseEpoch.name) ++*promise_count;
+    if (message.receiver == 2 && message.type.name == kProbeReplica.name) *has_probed = true;
+    const bool is_early_heartbeat = message.type.name == kAwaitHeartbeat.name && !*has_probed;
+    return message.receiver == 2 || is_early_heartbeat ? Delivery::kDropRequest : Delivery::kNormal;
+  };
+  cluster_.StopNode(kStandby);
+  cluster_.SetFilter(filter);
+  cluster_.StartNode(kStandby);
+  WaitForAttempts(filter);
+  EXPECT_EQ(*promise_count, 0);
+}
+
 TEST_F(ReplacementTest, TwoRestartedSurvivorsReplaceNobody) {
   ASSERT_TRUE(WaitUntil([&] { return GetSummary(kStandby).has_reconciled; }));
   cluster_.SetFilter([](const LogMessage&) { return Delivery::kDropRequest; });
