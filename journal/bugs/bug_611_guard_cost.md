@@ -12,7 +12,7 @@
 | `insurance` | 4 | 1,626 to 2,408 | 1,756 to 2,591 |
 | `commercial` | 2 | 284 to 455 | 1,123 to 1,338 |
 | `stability` | 4 | 906 to 1,701 | 2,051 to 3,135 |
-| `register` | 8 | 534 to 1,100 | 1,750 to 2,352 |
+| `register` | 8 | 534 to 970 | 1,750 to 2,204 |
 | `transmission` | 2 | 696 to 3,100 | 1,552 to 3,888 |
 
 Of these, the fixes of bugs 796, 807 and 823 to 825 changed only `register`, from 964 and 2,196 GB. Single reports on the example's tables, under the hybrid policy:

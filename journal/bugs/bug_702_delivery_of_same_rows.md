@@ -18,6 +18,7 @@
 
 - **What remains.** A delivery that changes any value is new, also in a column or group that the query does not read. An owner cannot judge that without the recipient's table, and two exact answers then differ by the customer. `approve` says so for `--allow-changing`.
   For the two ordinary nights, a new business date may have that date as an argument, and other values in a public table of the same row count. A recipient can exchange one customer of a public list that way; the log cannot tell such a list from rates, but the owners can read it.
+  An owner that joins or leaves by a change of the policy needs no consent either, which is promised of routine events; on equal rows of all others, the two answers differ by its contribution.
   The first delivery after the upgrade has no ID to be compared with.
 - **Cost.** Every organization learns that a table did not change. A report with changing inputs needs `--allow-changed-inputs` from an owner whose tables stay equal. `--replace` reads the replaced rows once.
 - **Tests.** `controlled_inputs.delivery_of_same_rows`, `same_rows_in_other_deliveries` and `same_rows_for_new_dates`.

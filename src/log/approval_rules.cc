@@ -45,6 +45,16 @@ bool IsConsentUsed(const LogState& state, const BatchRecord& batch, const Approv
   return false;
 }
 
+// Whether `owner` has delivered again since `run`, one of LogState::ListRuns, and so with the same rows.
+bool HasRedelivered(const LogState& state, const QueryRun& run, const BatchRecord& batch,
+                    const BatchQuery& query, const std::string& owner) {
+  return std::ranges::any_of(SelectInputs(batch, query, owner), [&](const auto& input) {
+    const uint64_t version = input.second.at(owner);
+    return !state.GetSnapshots().at(version).record->IsPublic() &&
+           FindVersion(run.batch->record->versions, input.first, owner) != version;
+  });
+}
+
 // Checks one run against the approval of one owner.
 class ApprovalCheck {
  public:
@@ -244,13 +254,8 @@ class ApprovalCheck {
             (approval_.query.consents_to_changed_inputs && !IsConsentUsed(state_, batch_, approval_)));
   }
 
-  // Whether the approving owner has delivered the private rows that `run` read again.
   bool IsRedelivered(const QueryRun& run) const {
-    return std::ranges::any_of(SelectInputs(batch_, query_, approval_.owner), [&](const auto& input) {
-      const uint64_t version = input.second.at(approval_.owner);
-      return !state_.GetSnapshots().at(version).record->IsPublic() &&
-             FindVersion(run.batch->record->versions, input.first, approval_.owner) != version;
-    });
+    return HasRedelivered(state_, run, batch_, query_, approval_.owner);
   }
 
   // Whether `table` is public and has as many rows as in `run`, as a table of rates has on each date.
@@ -372,7 +377,12 @@ class ApprovalCheck {
 void AddAbsenceObjections(const LogState& state, const BatchRecord& batch, const BatchQuery& query,
                           const Approval& other_approval, int format,
                           std::map<std::string, std::string>& objections) {
-  const std::vector<QueryRun> runs = state.ListRuns(other_approval, batch, query);
+  std::vector<QueryRun> runs = state.ListRuns(other_approval, batch, query);
+  // After an owner has joined or left by a change of the policy, any delivery permits the next answer.
+  std::erase_if(runs, [&](const QueryRun& run) {
+    return run.batch->record->policy_hash != batch.policy_hash &&
+           HasRedelivered(state, run, batch, query, other_approval.owner);
+  });
   std::set<std::string> owners = state.ListOwners(batch, query);
   for (const QueryRun& run : runs) owners.merge(state.ListOwners(*run.batch->record, run.GetQuery()));
   for (const std::string& owner : owners) {
