@@ -152,8 +152,10 @@ const QueryStatus* FindFeedback(const BatchStatus& status, const std::string& na
   return query != status.queries.end() && !query->feedback_recipients.empty() ? &*query : nullptr;
 }
 
-// The feedback reports that were refused before a compilation could find their recipients.
-std::set<std::string> ListUncompiledReports(const BatchStatus& status, const std::vector<QueryText>& texts) {
+// The queries that were refused before a compilation could find their recipients, and that may be feedback
+// reports: by their texts, or since `directory` has an earlier file of theirs.
+std::set<std::string> ListUncompiledReports(const BatchStatus& status, const std::vector<QueryText>& texts,
+                                            const AnswerDirectory& directory) {
   const auto is_recipient_column = [](const SqlToken& token) {
     return ConvertToLowerCase(token.GetValue()) == kFeedbackColumnName;
   };
@@ -161,7 +163,8 @@ std::set<std::string> ListUncompiledReports(const BatchStatus& status, const std
   for (size_t index = 0; index < texts.size(); ++index) {
     const QueryStatus& query = status.queries.at(index);
     if (query.state == QueryState::kRefused && query.feedback_recipients.empty() &&
-        std::ranges::any_of(TokenizeSql(texts[index].sql), is_recipient_column))
+        (directory.HasAnswerFile(query.name) ||
+         std::ranges::any_of(TokenizeSql(texts[index].sql), is_recipient_column)))
       names.insert(query.name);
   }
   return names;
@@ -281,13 +284,6 @@ void ValidateAnswerOptions(const AnswerOptions& options, size_t query_count) {
 bool WriteBatchAnswers(Client& client, const BatchStatus& status, std::vector<std::string> query_names,
                        const AnswerOptions& options) {
   const std::vector<QueryText> texts = client.ListQueryTexts(status.GetExactId());
-  const std::set<std::string> uncompiled_reports = ListUncompiledReports(status, texts);
-  query_names = SelectQueries(client.GetOrganization(), status, uncompiled_reports, std::move(query_names));
-  // The files in the output directory may be the only copies.
-  if (status.is_purged) throw UserError(fmt::format("the answers of batch {} were purged", status.batch_id));
-  const bool is_feedback_released =
-      client.GetOrganization() != status.recipient || ReportFeedbackOutcomes(status, query_names);
-  ValidateAnswerOptions(options, query_names.size());
   // The ID that the user chose, also if another organization had taken it.
   const bool is_own = status.batch_id.ends_with("@" + client.GetOrganization());
   const std::string batch_name =
@@ -295,6 +291,15 @@ bool WriteBatchAnswers(Client& client, const BatchStatus& status, std::vector<st
   ValidateBatchId(batch_name);      // another organization may have chosen it
   BatchStatus own_status = status;  // the log's outcome omits why an owner's part has no rows
   AnswerDirectory directory(options.output_directory, batch_name, own_status);
+  const std::set<std::string> uncompiled_reports = client.GetOrganization() == status.recipient
+                                                       ? std::set<std::string>()
+                                                       : ListUncompiledReports(status, texts, directory);
+  query_names = SelectQueries(client.GetOrganization(), status, uncompiled_reports, std::move(query_names));
+  // The files in the output directory may be the only copies.
+  if (status.is_purged) throw UserError(fmt::format("the answers of batch {} were purged", status.batch_id));
+  const bool is_feedback_released =
+      client.GetOrganization() != status.recipient || ReportFeedbackOutcomes(status, query_names);
+  ValidateAnswerOptions(options, query_names.size());
   std::string file_list;
   size_t answer_count = 0;
   for (const std::string& name : query_names) {

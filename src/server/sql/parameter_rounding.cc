@@ -32,6 +32,32 @@ std::optional<size_t> FindScale(const json& type) {
                                                                               : std::nullopt;
 }
 
+// Empty unless `type` is a STRUCT, a LIST or an ARRAY.
+std::vector<json> ListMemberTypes(const json& type) {
+  const json information = type.value("type_info", json());
+  if (information.contains("child_type")) return {information.at("child_type")};
+  std::vector<json> types;
+  if (information.contains("child_types"))
+    for (const json& member : information.at("child_types")) types.push_back(member.at("second"));
+  return types;
+}
+
+// The fraction digits that a cast from `source` to `target` keeps of every member.
+size_t CountKeptDigits(const json& source, const json& target) {
+  const std::vector<json> target_members = ListMemberTypes(target);
+  if (target_members.empty()) return FindScale(target).value_or(SIZE_MAX);
+  std::vector<json> source_members = ListMemberTypes(source);
+  source_members.resize(target_members.size(), source);  // a text can be cast to a nested type
+  size_t count = SIZE_MAX;
+  for (size_t index = 0; index < target_members.size(); ++index) {
+    if (source_members[index] == target_members[index]) continue;
+    const size_t member_count = CountKeptDigits(source_members[index], target_members[index]);
+    if (member_count < FindScale(source_members[index]).value_or(SIZE_MAX))
+      count = std::min(count, member_count);
+  }
+  return count;
+}
+
 // Follows the fraction digits of some constants through a bound plan.
 class FractionTracer {
  public:
@@ -79,12 +105,13 @@ class FractionTracer {
     if (count > 0 && (name == "*" || name == "multiply")) count = product_count;
     const size_t scale = FindScale(type).value_or(SIZE_MAX);
     if (kind != "BOUND_CAST") return HoldsExactFraction(type) ? std::min(count, scale) : 0;
-    has_rounding_ |= count > scale && !IsExplicitCast(expression, sql_);
+    has_rounding_ |=
+        count > CountKeptDigits(GetType(expression.at("child")), type) && !IsExplicitCast(expression, sql_);
     return std::min(count, scale);
   }
 
   static bool HoldsExactFraction(const json& type) {
-    return type.at("id") == "TIMESTAMP" || !ListNodes(type, "id", "DECIMAL").empty();
+    return type.at("id") == "TIMESTAMP" || type.at("id") == "DECIMAL" || !ListMemberTypes(type).empty();
   }
 
   static std::vector<const json*> ListOuterExpressions(const json& node) {

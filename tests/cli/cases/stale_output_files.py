@@ -41,3 +41,25 @@ def case_feedback_refused_before_compilation(federation: Federation) -> None:
         check_condition(result.exit_code == 1 and cause in result.stderr, f"exit code 1 and {cause}", result)
         names = list_files(federation, f"{batch_id}/*.csv")
         check_condition(names == ["feedback.csv"], "only feedback.csv", names)
+
+
+def case_feedback_of_dropped_view(federation: Federation) -> None:
+    """The report's text does not name the recipient column, so only the earlier file shows its kind."""
+    feedback.start_register(federation)
+    federation.write_file("views.sql", f"CREATE VIEW bank_totals AS {feedback.FEEDBACK_SQL};")
+    check_success(federation.run_command("views", "apply", "views.sql"), "`views apply`")
+    federation.write_file("second.sql", "SELECT * FROM bank_totals")
+    for owner in feedback.BANKS:
+        result = federation.run_command("approve", "second.sql", "--views=views.sql", organization=owner)
+        check_success(result, "`approve`")
+    command = ["run", "feedback.sql", "second.sql", "--batch-id"]
+    options = ["--wait", "-o", "out"]
+    check_success(federation.run_command(*command, "first"), "night 1")
+    check_success(federation.run_command("fetch", "first", *options, organization="d"), "`fetch`")
+    federation.write_file("views.sql", "DROP VIEW bank_totals;")
+    check_success(federation.run_command("views", "apply", "views.sql"), "DROP VIEW")
+    federation.run_command(*command, "second")
+    result = federation.run_command("fetch", "second", *options, organization="d")
+    check_condition(result.exit_code == 1 and "bank_totals" in result.stderr, "the refusal", result)
+    names = list_files(federation, "out/*.csv") + list_files(federation, "out/earlier/*")
+    check_condition(names == ["feedback.csv", "second.csv"], "second.csv in earlier/", names)

@@ -223,6 +223,23 @@ def case_rounded_parameter_in_other_forms(federation: Federation) -> None:
             check_sql(connection, sql, [Decimal("0.004")], [(Decimal(expected_text),)])
 
 
+def case_parameter_in_row_value(federation: Federation) -> None:
+    """A member of a row value or a list keeps its digits, or is refused. The only total is 450.00."""
+    with open_report(federation, "SELECT sum(amount::DECIMAL(12,2)) AS total FROM loans") as connection:
+        for condition in (
+            "(total, 'x') = (%s, 'x')",
+            "(total, 'x') IN ((%s, 'x'), (1, 'y'))",
+            "(1, total, 'x') = (1, %s, 'x')",
+            "[total] = [%s]",
+        ):
+            sql = f"SELECT count(*) FROM answers.report WHERE {condition}"
+            check_error(execute_sql(connection, sql, [Decimal("450.004")]), "42P18")
+            check_sql(connection, sql, [Decimal("450.000")], [(1,)])
+            check_sql(connection, sql, [Decimal("450.01")], [(0,)])
+        sql = "SELECT count(*) FROM answers.report WHERE (total::DECIMAL(12,2), 1) < (%s, 1)"
+        check_sql(connection, sql, [Decimal("450.004")], [(1,)])
+
+
 def case_parameter_under_narrower_type(federation: Federation) -> None:
     """Neither DuckDB's FLOAT nor the type of the argument of `lag` drops a part of a parameter."""
     with open_report(federation, "SELECT sum(amount) AS total FROM loans") as connection:

@@ -95,6 +95,10 @@ def case_argument_beside_wide_sum(federation: Federation) -> None:
     result = federation.run_query(query_file, "--param=low=0.004")
     check_condition(is_refusal(result, "would be rounded"), "a refusal", result)
     check_rows(federation.run_query(query_file, "--param=low=0.04"), [["40.04"]])
+    template = """-- param $low DECIMAL(9,4) BETWEEN 0 AND 99
+        SELECT currency FROM t GROUP BY 1 HAVING (sum(amount), currency) >= ($low, '')"""
+    result = federation.run_query(approve_sql(federation, template), "--param=low=18.754")
+    check_condition(is_refusal(result, "would be rounded"), "a refusal in a row value", result)
 
 
 def case_timestamp_for_other_type(federation: Federation) -> None:
