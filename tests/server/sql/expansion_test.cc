@@ -36,6 +36,17 @@ std::string ExpandSql(const std::string& sql, const std::string& statements = kS
   return ExpandDefinitions(sql, ApplyStatements({}, statements)).sql;
 }
 
+void ExpectRowsOfDuckDbMacros(const std::string& statements, const std::vector<std::string>& queries) {
+  DuckDbConnection plain{DuckDbDatabase()};
+  DuckDbConnection reference{DuckDbDatabase()};
+  plain.Execute(kTables);
+  reference.Execute(kTables + statements);
+  for (const std::string& sql : queries) {
+    const std::string expanded = ExpandSql(sql, statements);
+    EXPECT_EQ(plain.QueryRows(expanded).rows, reference.QueryRows(sql).rows) << expanded;
+  }
+}
+
 TEST(ExpansionTest, GivesTheRowsOfDuckDbsOwnViewsAndMacros) {
   DuckDbConnection plain{DuckDbDatabase()};
   DuckDbConnection reference{DuckDbDatabase()};
@@ -83,42 +94,82 @@ CREATE MACRO before(bound) AS TABLE FROM loans WHERE opened < bound;
 CREATE MACRO sorted(term) AS TABLE SELECT currency, id FROM loans ORDER BY term, id DESC LIMIT 2;
 CREATE VIEW top AS SELECT id, -id AS negated FROM loans ORDER BY two(), id LIMIT 2;
 )sql";
-  DuckDbConnection plain{DuckDbDatabase()};
-  DuckDbConnection reference{DuckDbDatabase()};
-  plain.Execute(kTables);
-  reference.Execute(kTables + statements);
-  for (const std::string sql : {
-           "SELECT id FROM loans WHERE is_among(currency::VARCHAR, '1,2') ORDER BY id",
-           "SELECT id FROM loans WHERE is_among(currency, [1, 2]) ORDER BY id",
-           "SELECT id FROM loans WHERE currency NOT IN codes() ORDER BY id",
-           "SELECT id FROM loans WHERE currency = ANY(codes()) ORDER BY id",
-           "SELECT count(*) FROM loans WHERE currency NOT IN (no_currency())",
-           "SELECT count(*) FROM loans WHERE is_not_among(currency, (no_currency()))",
-           "SELECT two(), id FROM loans ORDER BY two(), amount DESC LIMIT 3",
-           "SELECT currency, id FROM loans ORDER BY (same(two())) DESC, label(), same(-1), id LIMIT 3",
-           "SELECT two(), count(*) FROM loans GROUP BY two()",
-           "SELECT count(*), sum(id) FROM loans GROUP BY ROLLUP (currency, two()) ORDER BY ALL",
-           "SELECT DISTINCT ON (two()) currency, id FROM loans ORDER BY amount DESC",
-           "SELECT -id AS amount FROM loans ORDER BY same(amount) LIMIT 3",
-           "SELECT * REPLACE (-id AS id) FROM loans ORDER BY same(id) LIMIT 3",
-           "SELECT same(currency), count(*) FROM loans GROUP BY same(currency) ORDER BY same(currency)",
-           "SELECT minus(2), minus(-2.5), -two(), id FROM loans WHERE NOT is_zero(id) AND is_large(amount)",
-           "SELECT sum(cost) FROM costs(5)",
-           "SELECT count(*) FROM before(bound => current_date + INTERVAL (20) YEAR)",
-           "FROM sorted(1)",
-           "SELECT minus(0.1234567890123456789), count(*) FROM loans WHERE NOT differs(currency, 1)",
-           "FROM grouped(3, 3)",
-           "FROM top ORDER BY id",
-       }) {
-    const std::string expanded = ExpandSql(sql, statements);
-    EXPECT_EQ(plain.QueryRows(expanded).rows, reference.QueryRows(sql).rows) << expanded;
-  }
+  ExpectRowsOfDuckDbMacros(
+      statements,
+      {
+          "SELECT id FROM loans WHERE is_among(currency::VARCHAR, '1,2') ORDER BY id",
+          "SELECT id FROM loans WHERE is_among(currency, [1, 2]) ORDER BY id",
+          "SELECT id FROM loans WHERE currency NOT IN codes() ORDER BY id",
+          "SELECT id FROM loans WHERE currency = ANY(codes()) ORDER BY id",
+          "SELECT count(*) FROM loans WHERE currency NOT IN (no_currency())",
+          "SELECT count(*) FROM loans WHERE is_not_among(currency, (no_currency()))",
+          "SELECT two(), id FROM loans ORDER BY two(), amount DESC LIMIT 3",
+          "SELECT currency, id FROM loans ORDER BY (same(two())) DESC, label(), same(-1), id LIMIT 3",
+          "SELECT two(), count(*) FROM loans GROUP BY two()",
+          "SELECT count(*), sum(id) FROM loans GROUP BY ROLLUP (currency, two()) ORDER BY ALL",
+          "SELECT DISTINCT ON (two()) currency, id FROM loans ORDER BY amount DESC",
+          "SELECT -id AS amount FROM loans ORDER BY same(amount) LIMIT 3",
+          "SELECT * REPLACE (-id AS id) FROM loans ORDER BY same(id) LIMIT 3",
+          "SELECT same(currency), count(*) FROM loans GROUP BY same(currency) ORDER BY same(currency)",
+          "SELECT minus(2), minus(-2.5), -two(), id FROM loans WHERE NOT is_zero(id) AND is_large(amount)",
+          "SELECT sum(cost) FROM costs(5)",
+          "SELECT count(*) FROM before(bound => current_date + INTERVAL (20) YEAR)",
+          "FROM sorted(1)",
+          "SELECT minus(0.1234567890123456789), count(*) FROM loans WHERE NOT differs(currency, 1)",
+          "FROM grouped(3, 3)",
+          "FROM top ORDER BY id",
+      });
+}
+
+TEST(ExpansionTest, GivesACallWithoutAliasNoColumnName) {
+  const std::string statements =
+      "CREATE MACRO same(a) AS a; CREATE VIEW ids AS SELECT same(id), -id AS id FROM loans";
+  ExpectRowsOfDuckDbMacros(
+      statements,
+      {
+          "SELECT -id AS id, same(id) FROM loans ORDER BY id",
+          "SELECT DISTINCT ON (id) currency AS id, (same(l.id)) FROM loans l ORDER BY id, 2",
+          "SELECT id FROM (SELECT DISTINCT same(id), amount AS id FROM loans) ORDER BY 1",
+          "SELECT id FROM (SELECT DISTINCT ON (amount) same(same(id)), amount AS id FROM loans) ORDER BY 1",
+          "SELECT id FROM ids ORDER BY 1",
+          "SELECT count(*) FROM loans NATURAL JOIN (SELECT same(currency), 1 AS id FROM rates)",
+          ("SELECT (SELECT max(rate + currency) FROM (SELECT same(currency), rate FROM rates)) FROM loans "
+           "ORDER BY id"),
+          "SELECT same(id) FROM loans UNION ALL BY NAME SELECT id FROM loans ORDER BY ALL",
+          ("SELECT same(r.currency), id FROM loans FULL JOIN (FROM rates WHERE rate > 2) r USING (currency) "
+           "ORDER BY currency, id"),
+          ("SELECT r.currency, id FROM loans FULL JOIN (FROM rates WHERE rate > 2) r USING (currency) ORDER "
+           "BY same(currency), id"),
+          "FROM (SELECT same(id), same(id) IS NULL FROM loans GROUP BY same(id), same(id) IS NULL) ORDER BY "
+          "1",
+      });
+  EXPECT_EQ(ExpandSql("SELECT same(id) FROM loans ORDER BY id", statements),
+            "SELECT ((id)) FROM loans ORDER BY id");
+}
+
+TEST(ExpansionTest, SubstitutesAParameterOnlyWhereItIsAnExpression) {
+  ExpectRowsOfDuckDbMacros(
+      R"sql(
+CREATE MACRO shifted(day, n) AS /* é */ day + INTERVAL (n) DAY;
+CREATE MACRO successors(x) AS list_transform([1], x -> x + 1)[1] + x;
+CREATE MACRO joined(currency) AS TABLE SELECT id FROM loans JOIN rates USING (currency) WHERE rate > currency;
+CREATE MACRO without(amount) AS TABLE SELECT * EXCLUDE (amount), amount + 1 FROM loans;
+CREATE MACRO renamed(id) AS TABLE SELECT * RENAME (id AS k), id FROM loans;
+CREATE MACRO aliased(n) AS TABLE WITH c(n) AS (SELECT id + n n FROM loans) SELECT c.n FROM c;
+CREATE MACRO ranked(w, last) AS TABLE SELECT w + last, rank() OVER w FROM loans WINDOW w AS (ORDER BY id NULLS LAST);
+)sql",
+      {"SELECT shifted(opened, id), successors(id) FROM loans ORDER BY id", "FROM joined(2) ORDER BY ALL",
+       "FROM without(3) ORDER BY ALL", "FROM renamed(3) ORDER BY k", "FROM aliased(3) ORDER BY ALL",
+       "FROM ranked(1, 2) ORDER BY ALL"});
 }
 
 TEST(ExpansionTest, RefusesATextThatDuckDbReadsDifferently) {
   for (const auto& [statements, sql] : std::map<std::string, std::string>{
-           {"CREATE MACRO m(x) AS list_transform([1], x -> x + 1)", "SELECT m(id) FROM loans"},
            {"CREATE MACRO two() AS 2", "SELECT two(), count(*) FROM loans GROUP BY ROLLUP (two())"},
+           {"CREATE MACRO same(a) AS a",
+            "SELECT sum(amount) AS id FROM loans GROUP BY same(id) HAVING id > 1"},
+           {"CREATE MACRO same(x) AS x",
+            "SELECT sum(amount) AS id FROM loans l GROUP BY same(l.id) HAVING same(id) > 1"},
            {"CREATE MACRO ifnull(x, y) AS y", "SELECT ifnull(1, 2)"},
            {"CREATE MACRO pair(x, y) AS (x, y)", "SELECT count(*) FROM loans GROUP BY pair(id, amount)"},
        }) {

@@ -25,10 +25,16 @@ void CheckSize(size_t byte_count, size_t limit = importer::kMaxSqlBytes) {
     throw UserError(fmt::format("the expansion of the views and macros exceeds {} bytes", limit));
 }
 
-// The first token of `sql` after any opening parentheses, and the number of tokens that are none.
-std::pair<SqlToken, size_t> InspectOperand(std::string_view sql) {
+// The tokens of `sql` that are no parentheses.
+std::vector<SqlToken> ListOperandTokens(std::string_view sql) {
   std::vector<SqlToken> tokens = TokenizeSql(sql);
   std::erase_if(tokens, [](const SqlToken& token) { return token.Matches("(") || token.Matches(")"); });
+  return tokens;
+}
+
+// The first token of `sql` after any opening parentheses, and the number of tokens that are none.
+std::pair<SqlToken, size_t> InspectOperand(std::string_view sql) {
+  const std::vector<SqlToken> tokens = ListOperandTokens(sql);
   const bool has_sign =
       tokens.size() == 2 && tokens[0].Matches("-") && tokens[1].kind == SqlToken::Kind::kNumber;
   return {tokens.empty() ? SqlToken() : tokens[has_sign ? 1 : 0], has_sign ? 1 : tokens.size()};
@@ -50,11 +56,34 @@ bool NeedsCall(std::string_view sql, Tokens tokens, TokenRange range, TermClause
           (term_clause == TermClause::kGroup && first.kind == SqlToken::Kind::kNumber));
 }
 
+// Whether `sql` is a column, and may be an output without an alias or a term of ORDER BY in the place of
+// `tokens[range]`. Parentheses would give that output the column's name.
+bool MayNameOutput(std::string_view sql, Tokens tokens, TokenRange range, TermClause term_clause) {
+  static const std::set<std::string> kOutputTerminators = {
+      ",",       ")",     ";",     "from",   "where", "group",     "having", "window",
+      "qualify", "order", "limit", "offset", "union", "intersect", "except"};
+  const bool ends_output =
+      range.end == tokens.size() ||
+      kOutputTerminators.contains(ConvertToLowerCase(std::string(tokens[range.end].text)));
+  if (term_clause != TermClause::kOrder && (term_clause != TermClause::kSelect || !ends_output)) return false;
+  const std::vector<SqlToken> operand = ListOperandTokens(sql);
+  for (size_t index = 0; index < operand.size(); ++index) {
+    if (index % 2 == 0 ? GetIdentifier(operand[index]).empty() : !operand[index].Matches(".")) return false;
+  }
+  return true;
+}
+
+// The replacements that become the only argument of `coalesce`. Each level includes the previous one.
+enum class CallLevel { kNone, kNeedsCall, kMayNameOutput };
+
 class Expander {
  public:
-  // With `adds_calls`, a replacement that NeedsCall becomes the only argument of `coalesce`.
-  Expander(const Definitions& definitions, bool adds_calls)
-      : definitions_(definitions), adds_calls_(adds_calls) {}
+  // In a macro that `parameter_offsets` lacks, the neighbouring tokens tell whether a name is a parameter.
+  explicit Expander(const Definitions& definitions, CallLevel call_level = CallLevel::kNone,
+                    ParameterOffsets parameter_offsets = {})
+      : definitions_(definitions),
+        call_level_(call_level),
+        parameter_offsets_(std::move(parameter_offsets)) {}
 
   Expansion ExpandQuery(const std::string& sql) {
     std::string expanded = ExpandText(sql, {});
@@ -66,12 +95,12 @@ class Expander {
   }
 
   // `expansion` is the result of ExpandQuery(sql).
-  ExpansionVerdict JudgeResult(const std::string& sql, const Expansion& expansion) const {
+  ExpansionJudgment JudgeResult(const std::string& sql, const Expansion& expansion) const {
     Definitions macros;
     for (const std::string& name : used_names_) {
       if (!expansion.view_names.contains(name)) macros[name] = definitions_.at(name);
     }
-    if (macros.empty()) return ExpansionVerdict::kEqual;
+    if (macros.empty()) return {};
     return JudgeExpansion(InsertCommonTables(sql, &ExpandedView::source_sql), macros, expansion.sql);
   }
 
@@ -88,19 +117,25 @@ class Expander {
 
   std::string EncloseValue(const std::string& sql, Tokens tokens, TokenRange range,
                            TermClause term_clause) const {
-    return fmt::format("{}({})", adds_calls_ && NeedsCall(sql, tokens, range, term_clause) ? " coalesce" : "",
-                       sql);
+    const bool adds_call =
+        (call_level_ >= CallLevel::kNeedsCall && NeedsCall(sql, tokens, range, term_clause)) ||
+        (call_level_ >= CallLevel::kMayNameOutput && MayNameOutput(sql, tokens, range, term_clause));
+    return fmt::format("{}({})", adds_call ? " coalesce" : "", sql);
   }
 
   std::string SubstituteArguments(const Definition& macro, const Arguments& arguments) {
     CheckSize(visited_byte_count_ += macro.header.size() + macro.body.size(), kMaxVisitedBytes);
     const std::vector<TokenRole> roles = ClassifyNames(macro.body);
+    const auto offsets = parameter_offsets_.find(macro.name);
     std::string sql;
     for (size_t index = 0; index < roles.size(); ++index) {
       const SqlToken& token = macro.body[index];
       if (index > 0) sql += token.separator;
       const auto argument = arguments.find(GetIdentifier(token));
-      if (argument == arguments.end() || roles[index].role != NameRole::kValue) {
+      const bool is_value = offsets == parameter_offsets_.end()
+                                ? roles[index].role == NameRole::kValue
+                                : offsets->second.contains(token.text.data() - macro.body[0].text.data());
+      if (argument == arguments.end() || !is_value) {
         if (argument != arguments.end() && roles[index].role == NameRole::kQualifier)
           throw UserError(
               fmt::format("macro {} uses its parameter {} before a dot", macro.name, argument->first));
@@ -242,7 +277,8 @@ class Expander {
   }
 
   const Definitions& definitions_;
-  const bool adds_calls_;
+  const CallLevel call_level_;
+  const ParameterOffsets parameter_offsets_;
   std::map<std::string, Definition> parsed_;
   std::vector<ExpandedView> views_;        // each after those that it reads
   std::vector<std::string> active_names_;  // of the definitions that are being expanded, the outermost first
@@ -256,22 +292,29 @@ class Expander {
 
 Expansion ExpandDefinitions(const std::string& sql, const Definitions& definitions) {
   if (definitions.empty()) return {sql};
-  // Approvals name the text without calls, so that is preferred.
-  Expander expander(definitions, /*adds_calls=*/false);
-  Expansion expansion = expander.ExpandQuery(sql);
-  if (expander.JudgeResult(sql, expansion) != ExpansionVerdict::kDifferent) return expansion;
-  Expander second_expander(definitions, /*adds_calls=*/true);
-  expansion = second_expander.ExpandQuery(sql);
-  if (second_expander.JudgeResult(sql, expansion) == ExpansionVerdict::kEqual) return expansion;
+  Expander first_expander(definitions);
+  Expansion first_expansion = first_expander.ExpandQuery(sql);
+  const auto [first_verdict, parameter_offsets] = first_expander.JudgeResult(sql, first_expansion);
+  if (first_verdict == ExpansionVerdict::kEqual) return first_expansion;
+  // Approvals name the text, so that with the fewest calls is preferred.
+  for (const CallLevel level : {CallLevel::kNone, CallLevel::kNeedsCall, CallLevel::kMayNameOutput}) {
+    Expander expander(definitions, level, parameter_offsets);
+    Expansion expansion = expander.ExpandQuery(sql);
+    const ExpansionVerdict verdict = expander.JudgeResult(sql, expansion).verdict;
+    // The compiler reports a syntax error with its position.
+    if (verdict == ExpansionVerdict::kEqual ||
+        (verdict == ExpansionVerdict::kUnparsable && level == CallLevel::kNone))
+      return expansion;
+  }
   throw UserError(fmt::format(
       "expanding {} as text would change the meaning of the query; rename a macro or parameter that "
       "is also the name of something else, or write the body in place of the call",
-      fmt::join(expansion.used_names, ", ")));
+      fmt::join(first_expansion.used_names, ", ")));
 }
 
 std::set<std::string> ListUsedDefinitions(const std::string& sql, const Definitions& definitions) {
   if (definitions.empty()) return {};
-  return Expander(definitions, /*adds_calls=*/false).ExpandQuery(sql).used_names;
+  return Expander(definitions).ExpandQuery(sql).used_names;
 }
 
 void CheckViewNames(const Federation& federation, const std::set<std::string>& view_names) {

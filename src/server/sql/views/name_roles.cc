@@ -81,9 +81,16 @@ class NameClassifier {
     } else if (depth_change < 0 && levels_.size() > 1) {
       closed_open_index_ = level.open_index;
       levels_.pop_back();
+      if (IsAmong(closed_open_index_ - 1, {"on"}) && IsAmong(closed_open_index_ - 2, {"distinct"}))
+        next_term_ = TermClause::kSelect;
     } else if (IsAmong(index_, {"from"})) {
       const bool is_comparison = IsAmong(index_ - 1, {"distinct"}) && IsAmong(index_ - 2, {"is", "not"});
-      if (!is_comparison && !level.has_from_argument) expects_table_ = level.is_in_from_clause = true;
+      if (is_comparison || level.has_from_argument) return;
+      expects_table_ = level.is_in_from_clause = true;
+      level.term_list = TermClause::kNone;
+    } else if (IsAmong(index_, {"select"})) {
+      level.is_in_from_clause = false;
+      next_term_ = level.term_list = TermClause::kSelect;
     } else if (IsAmong(index_, {",", "join", "lateral"})) {
       expects_table_ = level.is_in_from_clause;
       next_term_ = level.term_list;
@@ -91,14 +98,15 @@ class NameClassifier {
       next_term_ = level.term_list = IsAmong(index_ - 1, {"group"}) ? TermClause::kGroup : TermClause::kOrder;
     } else if (IsAmong(index_, {"on"}) && IsAmong(index_ - 1, {"distinct"})) {
       next_term_ = TermClause::kOrder;
-    } else if (IsAmong(index_, {"rollup", "cube", "grouping", "sets"}) &&
-               started_term == TermClause::kGroup) {
+    } else if ((IsAmong(index_, {"rollup", "cube", "grouping", "sets"}) &&
+                started_term == TermClause::kGroup) ||
+               (IsAmong(index_, {"distinct", "all"}) && started_term == TermClause::kSelect)) {
       next_term_ = started_term;
     } else if (IsAmong(index_, {"pivot", "pivot_wider", "unpivot", "pivot_longer", "table"})) {
       expects_table_ = !IsAmong(index_ + 1, {"("});
       if (expects_table_) level.is_in_from_clause = false;
-    } else if (IsAmong(index_, {"select", "values", "with", "where", "group", "having", "window", "qualify",
-                                "order", "limit", "union", "intersect", "except"})) {
+    } else if (IsAmong(index_, {"values", "with", "where", "group", "having", "window", "qualify", "order",
+                                "limit", "union", "intersect", "except"})) {
       level.is_in_from_clause = false;
       level.term_list = TermClause::kNone;
     }

@@ -19,8 +19,8 @@ enum class NameRole {
   kCommonTable,    // where a WITH clause defines it
 };
 
-// The clauses in which a constant or a name can stand for an output.
-enum class TermClause { kNone, kGroup, kOrder };  // kOrder includes DISTINCT ON
+// The clauses in which a constant or a name can stand for an output, or name one.
+enum class TermClause { kNone, kSelect, kGroup, kOrder };  // kOrder includes DISTINCT ON
 
 struct TokenRole {
   NameRole role = NameRole::kOther;

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
+#include <optional>
 #include <set>
 
 #include "common/ascii.h"
@@ -19,6 +21,7 @@ using reference::Json;
 using Arguments = std::map<std::string, Json>;  // by parameter
 
 constexpr size_t kMaxDepth = 128;  // above that of any expansion
+constexpr std::string_view kExpressionPrefix = "SELECT (";
 
 Json ParseQuery(const std::string& sql) {
   static PublicDatabase& database = *new PublicDatabase(Catalog{});  // outlives every thread
@@ -29,7 +32,7 @@ Json ParseQuery(const std::string& sql) {
 }
 
 Json ParseExpression(std::span<const SqlToken> tokens) {
-  return ParseQuery(fmt::format("SELECT ({}\n)", GetSourceText(tokens))).at("select_list").at(0);
+  return ParseQuery(fmt::format("{}{}\n)", kExpressionPrefix, GetSourceText(tokens))).at("select_list").at(0);
 }
 
 std::vector<std::string> ListColumnNames(const Json& column) {
@@ -59,24 +62,22 @@ void CheckQualifiedColumns(const Definition& macro, const Json& argument) {
 }
 
 // NOLINTBEGIN(misc-no-recursion): the parser and kMaxDepth bound the depth
-void SubstituteArguments(const Definition& macro, const Arguments& arguments, bool is_in_query, Json& node) {
+// Calls `visit` with each reference to one of `parameters` in `node`, and whether it lies inside a query.
+void VisitParameters(Json& node, const std::set<std::string>& parameters, bool is_in_query,
+                     const std::function<void(Json&, bool)>& visit) {
   if (HasMember(node, "class", "COLUMN_REF")) {
     const std::vector<std::string> names = ListColumnNames(node);
-    const auto argument = arguments.find(names[0]);
-    if (names.size() > 1 || argument == arguments.end()) return;
-    if (is_in_query) CheckQualifiedColumns(macro, argument->second);
-    const Json alias = node.at("alias");
-    node = argument->second;
-    node["alias"] = alias;
+    if (names.size() == 1 && parameters.contains(names[0])) visit(node, is_in_query);
   } else if (HasMember(node, "class", "LAMBDA")) {
-    Arguments visible_arguments = arguments;
+    std::set<std::string> visible_parameters = parameters;
     reference::VisitNodes(node.at("lhs"), [&](const Json& parameter) {
-      if (HasMember(parameter, "class", "COLUMN_REF")) visible_arguments.erase(ListColumnNames(parameter)[0]);
+      if (HasMember(parameter, "class", "COLUMN_REF"))
+        visible_parameters.erase(ListColumnNames(parameter)[0]);
     });
-    SubstituteArguments(macro, visible_arguments, is_in_query, node.at("expr"));
+    VisitParameters(node.at("expr"), visible_parameters, is_in_query, visit);
   } else if (node.is_structured()) {
     for (Json& child : node)
-      SubstituteArguments(macro, arguments, is_in_query || node.contains("cte_map"), child);
+      VisitParameters(child, parameters, is_in_query || node.contains("cte_map"), visit);
   }
 }
 
@@ -85,6 +86,8 @@ class MacroSubstitution {
   explicit MacroSubstitution(const Definitions& macros) {
     for (const auto& [name, statement] : macros) {
       Macro& macro = macros_[name] = {ParseDefinition(statement)};
+      for (const MacroParameter& parameter : macro.definition.parameters)
+        macro.parameters.insert(parameter.name);
       try {
         macro.body = macro.definition.kind == DefinitionKind::kScalarMacro
                          ? ParseExpression(macro.definition.body)
@@ -93,6 +96,19 @@ class MacroSubstitution {
         throw UserError(fmt::format("the body of macro {}: {}", name, error.what()));
       }
     }
+  }
+
+  ParameterOffsets ListParameterOffsets() {
+    ParameterOffsets offsets_by_macro;
+    for (auto& [name, macro] : macros_) {
+      const size_t body_offset =
+          macro.definition.kind == DefinitionKind::kScalarMacro ? kExpressionPrefix.size() : 0;
+      std::set<size_t>& offsets = offsets_by_macro[name];
+      VisitParameters(macro.body, macro.parameters, /*is_in_query=*/false, [&](const Json& column, bool) {
+        offsets.insert(column.at("query_location").get<size_t>() - body_offset);
+      });
+    }
+    return offsets_by_macro;
   }
 
   void ExpandCalls(Json& node, size_t depth) const {
@@ -117,6 +133,7 @@ class MacroSubstitution {
  private:
   struct Macro {
     Definition definition;
+    std::set<std::string> parameters;
     Json body;
   };
 
@@ -140,7 +157,14 @@ class MacroSubstitution {
         arguments[name] = ParseExpression(default_value);
     }
     Json body = macro.body;
-    SubstituteArguments(macro.definition, arguments, /*is_in_query=*/false, body);
+    VisitParameters(body, macro.parameters, /*is_in_query=*/false, [&](Json& column, bool is_in_query) {
+      const auto argument = arguments.find(ListColumnNames(column)[0]);
+      if (argument == arguments.end()) return;
+      if (is_in_query) CheckQualifiedColumns(macro.definition, argument->second);
+      const Json alias = column.at("alias");
+      column = argument->second;
+      column["alias"] = alias;
+    });
     ExpandCalls(body, depth + 1);
     return body;
   }
@@ -150,30 +174,45 @@ class MacroSubstitution {
 // NOLINTEND(misc-no-recursion)
 
 Json JudgeRequestedExpansion(const Json& request) {
+  const auto macros = request.at("macros").get<Definitions>();
+  std::optional<MacroSubstitution> substitution;
+  const auto make_result = [&](ExpansionVerdict verdict) {
+    return Json{
+        {"verdict", verdict},
+        {"parameter_offsets", substitution ? substitution->ListParameterOffsets() : ParameterOffsets()}};
+  };
+  std::exception_ptr body_error;
+  try {
+    substitution.emplace(macros);
+  } catch (const UserError&) {
+    body_error = std::current_exception();
+  }
   Json expanded;
   try {
     expanded = ParseQuery(request.at("expanded_sql"));
   } catch (const UserError&) {
-    return ExpansionVerdict::kUnparsable;
+    return make_result(ExpansionVerdict::kUnparsable);
   }
-  const auto macros = request.at("macros").get<Definitions>();
   Json substituted = ParseQuery(request.at("sql"));
-  MacroSubstitution(macros).ExpandCalls(substituted, 0);
-  return MakeNormalForm(std::move(substituted)) == MakeNormalForm(std::move(expanded))
-             ? ExpansionVerdict::kEqual
-             : ExpansionVerdict::kDifferent;
+  if (!substitution) std::rethrow_exception(body_error);
+  substitution->ExpandCalls(substituted, 0);
+  return make_result(MakeNormalForm(std::move(substituted)) == MakeNormalForm(std::move(expanded))
+                         ? ExpansionVerdict::kEqual
+                         : ExpansionVerdict::kDifferent);
 }
 
 }  // namespace
 
 const IsolatedFunction kJudgeExpansion{"judge_expansion", JudgeRequestedExpansion};
 
-ExpansionVerdict JudgeExpansion(const std::string& sql, const Definitions& macros,
-                                const std::string& expanded_sql) {
+ExpansionJudgment JudgeExpansion(const std::string& sql, const Definitions& macros,
+                                 const std::string& expanded_sql) {
   try {
-    return CallIsolatedCached(kJudgeExpansion,
-                              {{"sql", sql}, {"macros", macros}, {"expanded_sql", expanded_sql}},
-                              kCompilationLimits);
+    const Json result = CallIsolatedCached(kJudgeExpansion,
+                                           {{"sql", sql}, {"macros", macros}, {"expanded_sql", expanded_sql}},
+                                           kCompilationLimits);
+    return {result.at("verdict").get<ExpansionVerdict>(),
+            result.at("parameter_offsets").get<ParameterOffsets>()};
   } catch (const IsolatedCallError& error) {
     throw UserError(DescribeFatalQuery(error));
   }

@@ -4,6 +4,8 @@
 // DuckDB parses it as the tree that this substitution gives.
 #pragma once
 
+#include <map>
+#include <set>
 #include <string>
 
 #include "server/isolation/isolated_call.h"
@@ -13,12 +15,20 @@ namespace tercet {
 
 enum class ExpansionVerdict { kEqual, kDifferent, kUnparsable };
 
+// By macro, the byte offsets in its body at which DuckDB substitutes an argument.
+using ParameterOffsets = std::map<std::string, std::set<size_t>>;
+
+struct ExpansionJudgment {
+  ExpansionVerdict verdict = ExpansionVerdict::kEqual;
+  ParameterOffsets parameter_offsets;  // empty if a body does not parse
+};
+
 extern const IsolatedFunction kJudgeExpansion;
 
 // Compares `expanded_sql` with `sql` under `macros`. Throws UserError if only `expanded_sql` parses, or if a
 // table of a macro could capture a column of its argument. Uses a child process, and may throw
 // EnvironmentError.
-ExpansionVerdict JudgeExpansion(const std::string& sql, const Definitions& macros,
-                                const std::string& expanded_sql);
+ExpansionJudgment JudgeExpansion(const std::string& sql, const Definitions& macros,
+                                 const std::string& expanded_sql);
 
 }  // namespace tercet

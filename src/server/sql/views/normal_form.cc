@@ -69,18 +69,63 @@ void FlattenConjunction(Json& node) {
   node["children"] = std::move(operands);
 }
 
-// Whether the binder may take `column`, as a term of ORDER BY, for another output of `query`.
-bool MayNameOutput(const Json& column, const Json& query) {
-  if (column.at("column_names").size() > 1) return false;
-  const std::string name = ConvertToLowerCase(column.at("column_names").at(0));
+// Whether a join of `query` may merge columns, so that `name` differs from `table.name`.
+bool MayMergeColumns(const Json& query) {
+  return reference::ContainsNode(query.value("from_table", Json()), [](const Json& node) {
+    return HasMember(node, "ref_type", "NATURAL") || !node.value("using_columns", Json()).empty();
+  });
+}
+
+// Whether an output of `query` may have the name of the column `column_names`, but another value.
+bool MayHaveOtherOutput(const Json& query, const Json& column_names) {
+  const std::string name = ConvertToLowerCase(column_names.back());
+  const bool is_qualified = column_names.size() > 1;
   const auto has_name = [&](const Json& output) {
     if (HasMember(output, "class", "STAR"))
       return !output.at("replace_list").empty() || !output.value("rename_list", Json()).empty() ||
-             !HasMember(output, "alias", "");
-    return ConvertToLowerCase(output.at("alias")) == name &&
-           output.value("column_names", Json()) != column.at("column_names");
+             !HasMember(output, "alias", "") || is_qualified ||
+             (!HasMember(output, "relation_name", "") && MayMergeColumns(query));
+    const Json output_names = output.value("column_names", Json());
+    if (output_names == column_names) return false;
+    if (!HasMember(output, "alias", "")) return ConvertToLowerCase(output.at("alias")) == name;
+    return !output_names.empty() && ConvertToLowerCase(output_names.back()) == name &&
+           (is_qualified || MayMergeColumns(query));
   };
   return std::ranges::any_of(query.value("select_list", Json::array()), has_name);
+}
+
+// Whether the binder may take `column`, as a term of ORDER BY, for another output of `query`.
+bool MayNameOutput(const Json& column, const Json& query) {
+  return column.at("column_names").size() == 1 && MayHaveOtherOutput(query, column.at("column_names"));
+}
+
+// The binder names an output before it expands a macro, so a call never has the name of a column. That name
+// is harmless only in the outermost query, and if it cannot mean anything else there.
+void MarkUnnamedOutputs(Json& query, bool is_outermost) {
+  for (Json& output : query.at("select_list")) {
+    if (!output.contains(kWasWrapped) || !HasMember(output, "class", "COLUMN_REF") ||
+        !HasMember(output, "alias", ""))
+      continue;
+    const Json& column_names = output.at("column_names");
+    if (!is_outermost || MayHaveOtherOutput(query, column_names) ||
+        (column_names.size() > 1 && MayMergeColumns(query)))
+      output["is_unnamed"] = true;
+  }
+}
+
+// In HAVING, the binder prefers an alias to a column of its name, unless that column itself is a group key.
+void MarkUnmatchedGroupKeys(Json& query) {
+  for (Json& key : query.at("group_expressions")) {
+    if (!key.contains(kWasWrapped) || !HasMember(key, "class", "COLUMN_REF")) continue;
+    const std::string name = ConvertToLowerCase(key.at("column_names").back());
+    const auto is_reference = [&](const Json& node) {
+      return HasMember(node, "class", "COLUMN_REF") &&
+             ConvertToLowerCase(node.at("column_names").at(0)) == name;
+    };
+    if (reference::ContainsNode(query.at("having"), is_reference) &&
+        MayHaveOtherOutput(query, Json::array({key.at("column_names").back()})))
+      key["is_unmatched"] = true;
+  }
 }
 
 // The binder tells positions and aliases from expressions before it expands a macro.
@@ -153,6 +198,11 @@ Json WrapExpression(Json expression, const Json& alias) {
 
 Json MakeNormalForm(Json query) {
   reference::VisitNodes(query, NormalizeNode);
+  reference::VisitNodes(query, [&](Json& node) {
+    if (!node.contains("select_list")) return;
+    MarkUnnamedOutputs(node, /*is_outermost=*/&node == &query);
+    MarkUnmatchedGroupKeys(node);
+  });
   reference::VisitNodes(query, [](Json& node) {
     node.erase(kWasWrapped);
     if (node.contains("group_sets")) InlineGroupKeys(node);
