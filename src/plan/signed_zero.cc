@@ -53,7 +53,9 @@ bool ObservesSignOfZero(const ExpressionPtr& parent, size_t index) {
   if (IsCallOf(parent, {Function::kDivide})) return index == 1;
   if (IsCallOf(parent, {Function::kPow}))
     return index == 0 && !(GetFiniteConstant(parent->arguments[1]) >= 0.0);
+  // A FLOAT or a list keeps the sign, which InheritsSignOfZero does not follow.
   return parent->type == kVarcharType ||
+         (parent->type != kDoubleType && !AreEqualValuesIdentical(parent->type)) ||
          IsCallOf(parent, {Function::kAtan2, Function::kCot, Function::kSignbit});
 }
 

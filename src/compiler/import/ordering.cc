@@ -6,6 +6,7 @@
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
 #include "plan/properties.h"
+#include "plan/signed_zero.h"
 
 namespace tercet::importer {
 namespace {
@@ -140,7 +141,8 @@ std::vector<SortKey> GetOrderWithinGroups(PlanAnalyzer& analyzer, const Relation
   for (const ExpressionPtr& group : groups) key_columns.merge(GetPlainColumns({StripInjectiveCalls(group)}));
   const auto is_determined = [&](const ExpressionPtr& expression) {
     return ContainsEqual(groups, expression) ||
-           analyzer.IsDetermined(input.plan, key_columns, GetColumns(expression));
+           (!ObservesSignOfZero(expression) &&
+            analyzer.IsDetermined(input.plan, key_columns, GetColumns(expression)));
   };
   if ((value != nullptr && is_determined(value)) ||
       std::ranges::all_of(input.order, is_determined, &SortKey::expression))

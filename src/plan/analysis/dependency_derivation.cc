@@ -5,6 +5,7 @@
 
 #include "plan/analysis/magnitude_sum.h"
 #include "plan/expression_traits.h"
+#include "plan/plan_rewriting.h"
 #include "plan/signed_zero.h"
 
 namespace tercet {
@@ -22,14 +23,19 @@ uint64_t CountValues(const ValueBounds& bounds, const SqlType& type) {
   return IsExactType(type) && GetBitLength(size) < 32 ? size.get_ui() : kUnbounded;
 }
 
+// The variables that determine `expression`. Equal values of its columns do not if it tells 0.0 from -0.0;
+// the `rows` that supply those columns always do.
+Variables ListDeterminants(const DependencyGraph& graph, const ExpressionPtr& expression,
+                           const Variables& rows) {
+  return ObservesSignOfZero(expression) ? rows : graph.GetVariables(GetColumns(expression));
+}
+
 // The variable of `expression`, added to `graph` unless the expression is a column.
 Variable DefineVariable(DependencyGraph& graph, const ExpressionPtr& expression) {
   const ExpressionPtr operand = StripLosslessCasts(expression);
   if (IsColumn(operand)) return graph.columns.at(operand->column);
   const Variable variable = graph.AddVariable();
-  graph.AddDependency(
-      ObservesSignOfZero(expression) ? Variables{graph.row} : graph.GetVariables(GetColumns(expression)),
-      {variable});
+  graph.AddDependency(ListDeterminants(graph, expression, {graph.row}), {variable});
   return variable;
 }
 
@@ -50,16 +56,21 @@ ExpressionPtr StripInjectiveCasts(const ExpressionPtr& expression) {
   return widens_date ? expression->arguments.front() : StripLosslessCasts(expression);
 }
 
-// For each equality in `predicate` between a column of `targets` and an expression: the expression's columns,
-// with `guard`, determine the column.
+// For each equality in `predicate` between a column of `targets` and an expression: the expression's
+// determinants, with `guard`, determine the column. `input_rows` has the columns of each row variable.
 void AddEqualities(DependencyGraph& graph, const ExpressionPtr& predicate, const ColumnSet& targets,
-                   const Variables& guard) {
+                   const Variables& guard, const std::map<Variable, ColumnSet>& input_rows) {
   for (const ExpressionPtr& conjunct : SplitConjunction(predicate)) {
     if (!IsCallOf(conjunct, {Function::kEqual, Function::kIsNotDistinctFrom})) continue;
     for (const size_t side : {0, 1}) {
       const ExpressionPtr operand = StripInjectiveCasts(conjunct->arguments[side]);
       if (!IsColumn(operand) || !targets.contains(operand->column)) continue;
-      Variables determinants = graph.GetVariables(GetColumns(conjunct->arguments[1 - side]));
+      const ExpressionPtr& value = conjunct->arguments[1 - side];
+      Variables rows;
+      for (const auto& [row, columns] : input_rows) {
+        if (Intersects(GetColumns(value), columns)) rows.push_back(row);
+      }
+      Variables determinants = ListDeterminants(graph, value, rows);
       determinants.insert(determinants.end(), guard.begin(), guard.end());
       graph.AddDependency(std::move(determinants), {graph.columns.at(operand->column)});
     }
@@ -201,7 +212,7 @@ class DependencyDeriver {
 
   void Apply(const Filter& filter) {
     graph_ = std::move(inputs_.front());
-    AddEqualities(graph_, filter.predicate, GetColumns(plan_), {});
+    AddEqualities(graph_, filter.predicate, GetColumns(plan_), {}, {{graph_.row, GetColumns(plan_)}});
     if (placement_.placement != Placement::kSecret) return;
     if (const uint64_t row_count = CountRowsAboveMinimum(filter); row_count != kUnbounded)
       graph_.row = graph_.AddComposite({graph_.row}, {row_count});
@@ -278,11 +289,14 @@ class DependencyDeriver {
     if (join.type == JoinType::kLeft) {
       ColumnSet left_columns = GetColumns(join.condition);
       for (const PlanColumn& column : plan_->inputs[1]->columns) left_columns.erase(column.id);
-      graph_.AddDependency(graph_.GetVariables(left_columns), {guard.front()});
+      graph_.AddDependency(
+          ObservesSignOfZero(join.condition) ? Variables{graph_.row} : graph_.GetVariables(left_columns),
+          {guard.front()});
     }
     if (join.type != JoinType::kFull) {
       AddEqualities(graph_, join.condition,
-                    GetColumns(join.type == JoinType::kInner ? plan_ : plan_->inputs[1]), guard);
+                    GetColumns(join.type == JoinType::kInner ? plan_ : plan_->inputs[1]), guard,
+                    {{graph_.row, GetColumns(plan_->inputs[0])}, {right.row, GetColumns(plan_->inputs[1])}});
     }
     graph_.row = graph_.AddComposite({graph_.row, right.row},
                                      {join.type == JoinType::kFull ? CountFullJoinRows(join) : kUnbounded});

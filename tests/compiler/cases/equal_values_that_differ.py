@@ -59,3 +59,50 @@ def case_filter_on_float_join_key(federation: Federation) -> None:
     """A key of -0.0 joins a key of 0.0, also under a filter that tells the two apart."""
     start_loans_and_payments(federation)
     check_joined_rows(federation, "count(*)", "WHERE l.rate = p.rate AND 1 / l.rate > 0", [["4"]])
+
+
+def start_trades(federation: Federation) -> None:
+    """Each bank has 1,500 trades with a profit of 0.0 on side 0, and as many with -0.0 on side 1."""
+    federation.start_nodes(
+        "CREATE TABLE trades (bank INTEGER NOT NULL, profit DOUBLE NOT NULL, side INTEGER NOT NULL);"
+        "CREATE TABLE sides (side INTEGER NOT NULL, fee INTEGER NOT NULL);",
+        f'[tables.trades]\n{BANKS}[tables.sides]\nowners = ["b"]\nunique = [["side"]]\n',
+    )
+    load_csv_at_banks(federation, "trades", "profit,side", ["0.0,0", "-0.0,1"] * 1500)
+    federation.load_table("b", "sides", "SELECT i::INTEGER AS side, 5 + i::INTEGER AS fee FROM range(2) t(i)")
+
+
+def case_equality_with_sign_of_zero(federation: Federation) -> None:
+    """The group of 0.0 and -0.0 keeps all its rows under a filter or a join that tells the two apart."""
+    start_trades(federation)
+    for value, clauses, extremes in (
+        ("side", "WHERE side = signbit(profit)::INTEGER", ["0", "1"]),
+        ("side", "WHERE side = signbit(profit::FLOAT)::INTEGER", ["0", "1"]),
+        ("signbit(profit::FLOAT)::INTEGER", "", ["0", "1"]),
+        ("fee", "JOIN sides s ON s.side = signbit(profit)::INTEGER", ["5", "6"]),
+        ("coalesce(fee, 0)", "LEFT JOIN sides s ON s.side = (1 / profit < 0)::INTEGER + 1", ["0", "6"]),
+        ("coalesce(fee, 0)", "LEFT JOIN sides s ON s.side = 1 AND signbit(profit)", ["0", "6"]),
+    ):
+        sql = f"SELECT count(*), min({value}), max({value}) FROM trades {clauses} GROUP BY profit"
+        check_rows(federation.run_approved_sql(sql, OWNERS), [["6000", *extremes]])
+
+
+def case_ordered_sign_of_zero(federation: Federation) -> None:
+    """The order of a subquery decides which of the zeros in a group is first."""
+    start_trades(federation)
+    for direction, is_negative in (("ASC", "false"), ("DESC", "true")):
+        sql = f"SELECT first(signbit(profit)) FROM (FROM trades ORDER BY side {direction}) GROUP BY profit"
+        check_rows(federation.run_approved_sql(sql, OWNERS), [[is_negative]])
+
+
+def case_tie_breaker_between_zeros(federation: Federation) -> None:
+    """A window's last sort key decides between 0.0 and -0.0, although nothing else reads it."""
+    federation.start_nodes(
+        "CREATE TABLE trades (bank INTEGER NOT NULL, id INTEGER NOT NULL, profit DOUBLE NOT NULL);",
+        f'[tables.trades]\n{BANKS}unique = [["id"]]\n',
+    )
+    load_csv_at_banks(federation, "trades", "id,profit", ["1,0.0", "2,-0.0", "3,-0.0", "4,0.0", "5,-0.0"])
+    for direction, positions in (("ASC", "35"), ("DESC", "31")):
+        sql = f"""SELECT sum(n) FILTER (n / profit < 0) FROM (
+                    SELECT profit, row_number() OVER (ORDER BY profit, bank, id {direction}) AS n FROM trades)"""
+        check_rows(federation.run_approved_sql(sql, OWNERS), [[positions]])

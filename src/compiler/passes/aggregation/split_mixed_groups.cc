@@ -116,7 +116,7 @@ class GroupSplitter {
   bool IsAdditiveDistinctCount(const AggregateCall& call) const {
     // A NULL operand would give one difference for all values of the other.
     const auto is_fixed = [&](const ExpressionPtr& operand) {
-      return !context_.analyzer.GetBounds(input_, operand).is_nullable &&
+      return !context_.analyzer.GetBounds(input_, operand).is_nullable && !ObservesSignOfZero(operand) &&
              context_.analyzer.IsDetermined(input_, GetPlainColumns(call.arguments), GetColumns(operand));
     };
     const auto is_invertible = [&](const ExpressionPtr& group) {

@@ -4,6 +4,7 @@
 
 #include "plan/canonical_plan.h"
 #include "plan/expression_traits.h"
+#include "plan/signed_zero.h"
 #include "plan/tie_dependence.h"
 
 namespace tercet {
@@ -76,7 +77,14 @@ PlanPtr RemoveTieBreakers(const PlanPtr& plan, PassContext& context) {
              !IsReadAbove(plan, node->columns.back().id, column);
     });
     const ColumnSet keys = GetPlainColumns(GetExpressions(Window{window.partitions, window.order}));
-    if (read_columns.contains(tie_breaker) || !context.analyzer.IsDetermined(input, keys, read_columns) ||
+    // Peers may differ in the sign of a zero.
+    const auto can_differ = [&](ColumnId column) {
+      return !AreEqualValuesIdentical(FindColumn(input, column).type) &&
+             (GetReferencedColumns(Window{.calls = window.calls}).contains(column) ||
+              IsReadAbove(plan, node->columns.back().id, column));
+    };
+    if (read_columns.contains(tie_breaker) || std::ranges::any_of(read_columns, can_differ) ||
+        !context.analyzer.IsDetermined(input, keys, read_columns) ||
         !std::ranges::all_of(window.calls, IgnorePeers))
       return node;
     return RebuildNode(node, std::move(window),

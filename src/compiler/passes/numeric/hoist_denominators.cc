@@ -5,6 +5,7 @@
 #include "compiler/passes/aggregation/call_rewriter.h"
 #include "plan/expression_traits.h"
 #include "plan/monotone_chain.h"
+#include "plan/signed_zero.h"
 
 namespace tercet {
 namespace {
@@ -127,7 +128,7 @@ ExpressionPtr RewriteCall(AggregateCall call, CallRewriter& rewriter, PassContex
   const Range denominator_sum =
       rewriter.GetBounds(GetUnscaled(monomial.denominator)).range * Range{1, row_count};
   if (analyzer.GetRowBound(node) > row_count / kMinRowsPerGroup ||
-      !GetTypeRange(kHugeintType).Contains(denominator_sum) ||
+      !GetTypeRange(kHugeintType).Contains(denominator_sum) || ObservesSignOfZero(monomial.denominator) ||
       !analyzer.IsDetermined(input, GetPlainColumns(node->GetIf<Aggregate>()->groups),
                              GetColumns(monomial.denominator)))
     return nullptr;
