@@ -12,11 +12,14 @@
 namespace tercet {
 namespace {
 
-// Whether a column of `type` that no key declares can be an ID, or the time of one customer's bulk order. A
-// narrow range or a remainder of a fraction, such as a rate or an amount, is an ordinary filter.
-bool CanBeIdentifier(const SqlType& type, Selectivity selectivity) {
+// Whether `selectivity` in a column of `type` that no key declares can select an ID, or the time of one
+// customer's bulk order. A narrow range or a remainder of a fraction, such as a rate or an amount, is an
+// ordinary filter.
+bool CanSelectIdentifier(const SqlType& type, Selectivity selectivity) {
   if (type.kind == TypeKind::kDate) return false;
-  return (IsExactType(type) && type.scale == 0) || selectivity == Selectivity::kListedValues;
+  if (type.kind == TypeKind::kTimestamp) return selectivity >= Selectivity::kFewValues;
+  if (IsExactType(type) && type.scale == 0) return selectivity != Selectivity::kWideRange;
+  return selectivity == Selectivity::kListedValues;
 }
 
 bool HasOneRowPerEntity(const TableDefinition& table) {
@@ -171,8 +174,8 @@ bool CanSelectEntity(const SizeStatistic& statistic, const PlanPtr& query_root, 
     if (IsIdentifierColumn(federation, column)) return true;
     const SqlType& type = table.columns[column.column].type;
     if (type.kind == TypeKind::kVarchar) return true;
-    return selectivity >= Selectivity::kFewValues &&
-           (CanBeIdentifier(type, selectivity) || (has_join && HasOneRowPerEntity(table)));
+    return CanSelectIdentifier(type, selectivity) ||
+           (selectivity >= Selectivity::kFewValues && has_join && HasOneRowPerEntity(table));
   });
 }
 

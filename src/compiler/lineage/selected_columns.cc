@@ -23,6 +23,7 @@ struct Origin {
   ColumnReference column;
   bool is_private = false;
   bool is_time = false;
+  bool is_time_of_day_read = false;  // of a TIMESTAMP, other than by a comparison with a constant
   bool has_many_values = false;
   ValueSelection tests;
   std::vector<ExpressionPtr> residues;
@@ -65,6 +66,15 @@ bool IsCalendarPeriod(const ExpressionPtr& call) {
   return IsCallOf(call, {kYear, kQuarter, kMonth, kWeek, kLastDay}) ||
          (IsCallOf(call, {kDatePart, kDateTrunc, kDateDiff}) &&
           kPeriods.contains(ConvertToLowerCase(FindLiteralText(call->arguments[0]))));
+}
+
+// Whether `call` reads at most the date of a TIMESTAMP argument, or compares it with constants.
+bool IsDateOrConstantTest(const ExpressionPtr& call) {
+  return (call->kind == ExpressionKind::kCast && call->type.kind == TypeKind::kDate) ||
+         IsCalendarPeriod(call) || IsCallOf(call, {kIsNull, kIsNotNull}) ||
+         (IsCallOf(call, {kDateTrunc, kDateDiff}) &&
+          ConvertToLowerCase(FindLiteralText(call->arguments[0])) == "day") ||
+         (IsComparison(call) && (IsConstant(call->arguments[0]) || IsConstant(call->arguments[1])));
 }
 
 // Works on a tree in which each column is defined once.
@@ -118,6 +128,8 @@ class SelectionTracer {
       std::optional<Selectivity> selectivity = origin.tests.GetSelectivity(origin.residue_count);
       if (origin.residue_count > kFewValuesBound)
         selectivity = std::max(selectivity, std::optional(Selectivity::kUnknown));
+      if (selectivity == Selectivity::kUnknown && origin.is_time_of_day_read)
+        selectivity = Selectivity::kFewValues;
       if (matched_by_few_values_.contains(id)) selectivity = Selectivity::kListedValues;
       if (!selectivity) continue;
       for (const ColumnId equal : origin.equal_origins) {
@@ -258,6 +270,9 @@ class SelectionTracer {
       origin.residues.push_back(call);
       origin.residue_count *= std::max(1.0, *residue_count);
     }
+    origin.is_time_of_day_read |= origin.is_time &&
+                                  call->arguments[index]->type.kind == TypeKind::kTimestamp &&
+                                  dependence.selection.IsIdentity() && !IsDateOrConstantTest(call);
     // A bucket is a test if it is wide, and an exact value if it is narrow.
     if (IsCallOf(call, {kIntegerDivide, kRound, kTrunc, kFloor, kCeil, kEven}))
       origin.tests.Merge(dependence.selection.ApplyCall(call, index, operand, /*is_coarse=*/true));

@@ -55,23 +55,44 @@ TEST(EntitySelectionTest, InequalityIsNotMeasured) {
   EXPECT_EQ(CountMeasuredListJoins("WHERE {key} >= (SELECT max(id) FROM customers)"), 0);
 }
 
+// The number of statistics under `condition`, in which `customer` is an undeclared column of `type`.
+size_t CountStatistics(const std::string& type, const std::string& condition) {
+  Catalog catalog = MakeLargeCatalog();
+  catalog.federation.size_disclosure = SizeDisclosure::kApprovedQueries;
+  catalog.federation.tables.at("loans").columns.back() = {.name = "customer", .type = ParseType(type)};
+  for (auto& [owner, manifest] : catalog.manifests.at("loans")) manifest.columns.back() = {};
+  PublicDatabase database(catalog);
+  PlanAnalyzer analyzer(catalog, database);
+  return ListSizeStatistics(analyzer, "SELECT median(outstanding_amount) FROM loans WHERE " + condition)
+      .size();
+}
+
+TEST(EntitySelectionTest, AnUndeclaredIntegerIsMeasuredOnlyUnderListedTests) {
+  for (const char* condition :
+       {"customer::VARCHAR LIKE '4711'", "abs(customer - 4711) < 1", "customer * 100 BETWEEN 650 AND 750",
+        "customer >= 4711 AND customer - 1 < 4711", "sign(customer - 4711) = 0", "customer < 2",
+        "customer % 200 = 111 AND customer % 199 = 134", "abs(customer - 4711) < least(days_past_due, 1)"})
+    EXPECT_EQ(CountStatistics("INTEGER", condition), 0) << condition;
+  for (const char* condition : {"customer > 90", "customer BETWEEN 100 AND 200", "customer % 10 = 0"})
+    EXPECT_GT(CountStatistics("INTEGER", condition), 0) << condition;
+}
+
+TEST(EntitySelectionTest, AnUndeclaredTimestampIsMeasuredOnlyUnderListedTests) {
+  for (const char* condition :
+       {"customer::VARCHAR LIKE '2026-01-01 10:00:0_'", "abs(epoch(customer) - 1767261600) < 1",
+        "customer BETWEEN '2026-01-01 10:00:00' AND '2026-01-01 10:00:00.000001'"})
+    EXPECT_EQ(CountStatistics("TIMESTAMP", condition), 0) << condition;
+  for (const char* condition :
+       {"customer >= '2026-01-01'", "customer::DATE >= '2026-01-01'", "quarter(customer) = 4"})
+    EXPECT_GT(CountStatistics("TIMESTAMP", condition), 0) << condition;
+}
+
 TEST(EntitySelectionTest, AnUndeclaredIdOfAnyTypeIsNotMeasured) {
   for (const auto& [type, value] :
        {std::pair("INTEGER", "7"), std::pair("SMALLINT", "7"), std::pair("DECIMAL(12,0)", "7"),
         std::pair("DOUBLE", "7"), std::pair("TIMESTAMP", "'2026-01-01 10:00:00'")}) {
-    Catalog catalog = MakeLargeCatalog();
-    catalog.federation.size_disclosure = SizeDisclosure::kApprovedQueries;
-    catalog.federation.tables.at("loans").columns.back() = {.name = "customer", .type = ParseType(type)};
-    for (auto& [owner, manifest] : catalog.manifests.at("loans")) manifest.columns.back() = {};
-    PublicDatabase database(catalog);
-    PlanAnalyzer analyzer(catalog, database);
-    const auto count_statistics = [&](const std::string& test) {
-      return ListSizeStatistics(analyzer,
-                                "SELECT median(outstanding_amount) FROM loans WHERE customer " + test)
-          .size();
-    };
-    EXPECT_EQ(count_statistics(std::string("= ") + value), 0) << type;
-    EXPECT_GT(count_statistics("IS NULL"), 0) << type;
+    EXPECT_EQ(CountStatistics(type, std::string("customer = ") + value), 0) << type;
+    EXPECT_GT(CountStatistics(type, "customer IS NULL"), 0) << type;
   }
 }
 
