@@ -104,5 +104,6 @@ def case_tie_breaker_between_zeros(federation: Federation) -> None:
     load_csv_at_banks(federation, "trades", "id,profit", ["1,0.0", "2,-0.0", "3,-0.0", "4,0.0", "5,-0.0"])
     for direction, positions in (("ASC", "35"), ("DESC", "31")):
         sql = f"""SELECT sum(n) FILTER (n / profit < 0) FROM (
-                    SELECT profit, row_number() OVER (ORDER BY profit, bank, id {direction}) AS n FROM trades)"""
+                    SELECT profit, row_number() OVER (ORDER BY profit, bank, id {direction}) AS n
+                    FROM trades)"""
         check_rows(federation.run_approved_sql(sql, OWNERS), [[positions]])

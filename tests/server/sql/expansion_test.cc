@@ -140,8 +140,7 @@ TEST(ExpansionTest, GivesACallWithoutAliasNoColumnName) {
            "ORDER BY currency, id"),
           ("SELECT r.currency, id FROM loans FULL JOIN (FROM rates WHERE rate > 2) r USING (currency) ORDER "
            "BY same(currency), id"),
-          "FROM (SELECT same(id), same(id) IS NULL FROM loans GROUP BY same(id), same(id) IS NULL) ORDER BY "
-          "1",
+          "FROM (SELECT same(id), same(id) IS NULL FROM loans GROUP BY same(id), 2) ORDER BY 1",
       });
   EXPECT_EQ(ExpandSql("SELECT same(id) FROM loans ORDER BY id", statements),
             "SELECT ((id)) FROM loans ORDER BY id");
