@@ -15,6 +15,12 @@ import duckdb
 
 TIMEOUT_SECONDS = 900
 OUTAGE_ERROR_TIMEOUT_SECONDS = 120
+# A call of the command itself timed out without a response.
+NO_RESPONSE_ERROR = re.compile(
+    r"(?m)^error: (the coordinator does not respond: |cannot upload \S+ to worker \w+: )?"
+    r"call to (?P<organization>\w+) at \S+ failed: "
+    r"(no response within \d+ ms|no TLS handshake within \d+ s)(;|$)"
+)
 SANITIZER_REPORT = re.compile(r"ERROR: \w+Sanitizer|:\d+: runtime error: ")
 OWNERS = ["north", "south"]
 SCHEMA = (
@@ -77,14 +83,18 @@ class Tercet:
         assert expected_exit_code in (None, process.returncode), stderr
         return subprocess.CompletedProcess(process.args, process.returncode, stdout, stderr)
 
-    def wait_for_outage_error(self, text: str, *arguments: object) -> str:
+    def wait_for_outage_error(self, text: str, *arguments: object, organization: str = "office") -> str:
         """Repeats a command with a short --timeout until its error contains `text`, and returns that error.
 
-        Each attempt must exit with 3. On a slow machine, one can time out before it learns the cause.
+        Each attempt must exit with 3. On a slow machine, one can time out before it learns the cause: it
+        must then match NO_RESPONSE_ERROR for a node of `organization`, as whose user it runs.
         """
+        arguments = (*arguments, f"--as={organization}")
         deadline = time.monotonic() + OUTAGE_ERROR_TIMEOUT_SECONDS
         while text not in (error := self.run(*arguments, expected_exit_code=3).stderr):
-            assert time.monotonic() < deadline, f"expected {text!r}, got {error!r}"
+            match = NO_RESPONSE_ERROR.search(error)
+            has_no_response = match is not None and match["organization"] == organization
+            assert has_no_response and time.monotonic() < deadline, f"expected {text!r}, got {error!r}"
         return error
 
     def get_nodes(self) -> dict[str, dict[str, Any]]:

@@ -66,8 +66,8 @@ def test_three_replicas_survive_the_loss_of_two_machines_twice(tercet, banks):
     check_answer(banks)
     wait_until(lambda: run_doctor(banks).stdout.count("no heartbeats") == 4)
     assert "a segment with 1 of 3 replicas" in run_doctor(banks).stdout
-    delivery = ["snapshot", "add", "loans", "west.csv", "--as=west", "--timeout=3"]
-    tercet.wait_for_outage_error("waiting for 3 running workers", *delivery)
+    delivery = ["snapshot", "add", "loans", "west.csv", "--timeout=3"]
+    tercet.wait_for_outage_error("waiting for 3 running workers", *delivery, organization="west")
 
 
 def test_repair_spreads_existing_replicas_so_that_they_survive_a_domain(banks):

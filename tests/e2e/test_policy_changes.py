@@ -114,7 +114,7 @@ def test_commands_wait_for_an_owner_that_has_not_adopted_the_policy(
 
         for command in commands:
             tercet.wait_for_outage_error(
-                "waiting for the coordinator of west", *command, "--as=south", "--timeout=1"
+                "waiting for the coordinator of west", *command, "--timeout=1", organization="south"
             )
         tercet.run("dev", "restart", "west/coordinator")
         for command in commands:

@@ -46,8 +46,8 @@ def test_snapshot_add_list_and_drop(tercet, running_federation):
 
 
 def test_snapshot_on_workers_does_not_omit_an_absent_worker(tercet, running_federation):
-    arguments = ["snapshot", "add", "--as=north", "--timeout=1", "--on-workers=9", "sales", "*.parquet"]
-    tercet.wait_for_outage_error("of the 9 workers", *arguments)
+    arguments = ["snapshot", "add", "--timeout=1", "--on-workers=9", "sales", "*.parquet"]
+    tercet.wait_for_outage_error("of the 9 workers", *arguments, organization="north")
     assert len(run_json(tercet, "snapshot", "list")) == 2
 
 

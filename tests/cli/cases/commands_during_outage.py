@@ -2,7 +2,7 @@
 
 from operations import SCHEMA, format_owners
 from outage_errors import wait_for_outage_error
-from support import Federation, check_condition, check_rows, check_success
+from support import EXIT_UNAVAILABLE, CommandResult, Federation, check_condition, check_rows, check_success
 
 
 def check_fetch_after_restart(federation: Federation, submitter: str, batch_id: str) -> None:
@@ -36,11 +36,20 @@ def case_failed_delivery_states_its_effect(federation: Federation) -> None:
     """At exit code 3, `snapshot add` says whether it may have been logged, and that repeating it is safe."""
     federation.start_nodes(SCHEMA, format_owners("b"), worker_count=2)
     arguments = ("t", federation.write_parquet("rows.parquet", "SELECT 1 AS amount"), "--timeout", 3)
-    for node, effect in [
-        ("b/worker2", "the snapshot may have been logged"),
-        ("b/worker1", "no snapshot was logged"),
-        ("b/coordinator", "no snapshot was logged"),
-    ]:
+
+    def check_nothing_logged(result: CommandResult) -> None:
+        expected = "no snapshot was logged, and repeating the command is safe"
+        check_condition(result.exit_code == EXIT_UNAVAILABLE and expected in result.output, expected, result)
+        snapshot = federation.get_latest_snapshot("b", "t")
+        check_condition(not snapshot, "no snapshot of t", snapshot)
+
+    federation.control_nodes("kill", "b/worker2")
+    pattern = "the snapshot may have been logged, and repeating the command is safe"
+    command = ("snapshot", "add", *arguments)
+    wait_for_outage_error(
+        federation, pattern, *command, organization="b", check_no_response=check_nothing_logged
+    )
+    # Without a worker, no attempt reaches the commit, whatever its speed.
+    for node in ("b/worker1", "b/coordinator"):
         federation.control_nodes("kill", node)
-        pattern = f"{effect}, and repeating the command is safe"
-        wait_for_outage_error(federation, pattern, "snapshot", "add", *arguments, organization="b")
+        check_nothing_logged(federation.add_snapshot("b", *arguments))

@@ -12,6 +12,12 @@ DECLARATION = 'escape = "sequences"\nfooter_lines = 1\n'
 SQL = "SELECT count(*) AS row_count, max(length(note)) AS max_length FROM t"
 
 
+def check_added_rows(result: CommandResult, row_count: int, description: str) -> None:
+    """Checks that `snapshot add` exited with 0 and reported `row_count` rows."""
+    is_added = result.exit_code == 0 and f": {row_count} rows" in result.stdout
+    check_condition(is_added, f"exit code 0 and {row_count} rows {description}", result)
+
+
 def add_declared(federation: Federation, file_name: str, declaration: str, *options: str) -> CommandResult:
     """Checks that the file is refused by a message that prints `declaration`, and adds it with that."""
     result = federation.add_snapshot("b", "t", file_name, *options)
@@ -32,8 +38,7 @@ def case_saved_format(federation: Federation) -> None:
     check_condition(is_refusal(result, "line 4") and not is_saved, "a refusal, and no format file", result)
     add_declared(federation, file_name, "--footer-lines 1", *options)
     for arguments in (["t", file_name], ["--all", "night"]):
-        result = federation.add_snapshot("b", *arguments)
-        check_condition(": 2 rows" in result.stdout, "2 rows without an option", result)
+        check_added_rows(federation.add_snapshot("b", *arguments), 2, "without an option")
     check_rows(federation.run_approved_sql(SQL, ["b"]), [["2", "3"]])
     result = federation.add_snapshot("b", "t", file_name, "--footer-lines", 0)
     check_condition(is_refusal(result, "line 4"), "an option to override the saved format", result)
@@ -44,7 +49,7 @@ def case_format_file_option(federation: Federation) -> None:
     federation.start_nodes(SCHEMA, TABLES)
     arguments = ["t", federation.write_file("t.tsv", EXPORT), "--format-file"]
     result = federation.add_snapshot("b", *arguments, federation.write_file("f.toml", DECLARATION))
-    check_condition(": 2 rows" in result.stdout, "2 rows", result)
+    check_added_rows(result, 2, "with --format-file")
     result = federation.add_snapshot("b", *arguments, federation.write_file("f.toml", "footer = 1\n"))
     check_condition(is_refusal(result, r"f\.toml:1.*footer is not a CSV option"), "a refusal", result)
 

@@ -1,6 +1,6 @@
 """Data rows near the end of a CSV file load, with a declaration if they have the sum of the others."""
 
-from declared_formats import add_declared
+from declared_formats import add_declared, check_added_rows
 from support import Federation, check_condition
 
 TABLES = '[tables.t]\nowners = ["b"]\n'
@@ -9,8 +9,7 @@ TABLES = '[tables.t]\nowners = ["b"]\n'
 def check_accepted(federation: Federation, columns: str, content: str) -> None:
     federation.start_nodes(f"CREATE TABLE t ({columns});", TABLES)
     result = federation.add_snapshot("b", "t", federation.write_file("t.csv", content))
-    row_count = len(content.splitlines()) - 1
-    check_condition(f": {row_count} rows" in result.stdout.replace(",", ""), f"{row_count} rows", result)
+    check_added_rows(result, len(content.splitlines()) - 1, "of t.csv")
 
 
 def check_ledger(federation: Federation, posting: str) -> None:

@@ -2,7 +2,8 @@
 
 import random
 
-from support import Federation, check_condition
+from declared_formats import check_added_rows
+from support import Federation
 
 TABLES = '[tables.t]\nowners = ["b"]\n'
 SCHEMA = "CREATE TABLE t (name VARCHAR, amount DECIMAL(14,2));"
@@ -21,8 +22,7 @@ def check_files_stored(
     for prefix, files in [("control_", controls), ("", contents)]:
         for name, content in files.items():
             result = federation.add_snapshot("b", "t", federation.write_file(f"{prefix}{name}.csv", content))
-            is_complete = f": {row_count} rows" in result.stdout.replace(",", "")
-            check_condition(is_complete, f"{row_count} rows of {prefix}{name}.csv", result)
+            check_added_rows(result, row_count, f"of {prefix}{name}.csv")
 
 
 def case_journal_with_paired_amounts(federation: Federation) -> None:

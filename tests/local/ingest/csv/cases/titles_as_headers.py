@@ -1,6 +1,7 @@
 """Title lines that mention columns are skipped if no row follows them."""
 
-from support import Federation, check_condition
+from declared_formats import check_added_rows
+from support import Federation
 
 SCHEMA = """CREATE TABLE t (customer BIGINT NOT NULL, amount DECIMAL(12,2));
 CREATE TABLE u (id BIGINT NOT NULL, name VARCHAR, amount DECIMAL(12,2), memo VARCHAR);"""
@@ -15,8 +16,6 @@ FILES = [
 def case_titles_with_column_names(federation: Federation) -> None:
     """None of these titles has a line that could be a row of the table."""
     federation.start_nodes(SCHEMA, '[tables.t]\nowners = ["b"]\n[tables.u]\nowners = ["b"]\n')
-    results = [
-        federation.add_snapshot("b", table, federation.write_file("t.csv", text)) for table, text in FILES
-    ]
-    failures = [str(result) for result in results if ": 1 row" not in result.stdout]
-    check_condition(not failures, "one row below each title", failures)
+    for table, text in FILES:
+        result = federation.add_snapshot("b", table, federation.write_file("t.csv", text))
+        check_added_rows(result, 1, f"of {text!r}")

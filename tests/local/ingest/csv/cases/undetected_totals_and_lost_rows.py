@@ -1,5 +1,6 @@
 """An undeclared CSV file is refused, or exactly its data rows are stored."""
 
+from declared_formats import check_added_rows
 from support import Federation, check_condition
 
 HEADER = "name,amount\n"
@@ -21,8 +22,7 @@ def check_row_count_or_refusal(federation: Federation, content: str, expected_ro
     schema = "CREATE TABLE t (name VARCHAR, amount DECIMAL(14,2));"
     federation.start_nodes(schema, '[tables.t]\nowners = ["b"]\n')
     control_file = federation.write_file("control.csv", HEADER + ROWS)
-    result = federation.add_snapshot("b", "t", control_file)
-    check_condition(": 12 rows" in result.stdout, "12 rows of an ordinary file", result)
+    check_added_rows(federation.add_snapshot("b", "t", control_file), 12, "of an ordinary file")
     result = federation.add_snapshot("b", "t", federation.write_file("t.csv", content))
     is_correct = result.exit_code == 1 or f": {expected_row_count} rows" in result.stdout
     check_condition(is_correct, f"{expected_row_count} rows or a refusal", result)

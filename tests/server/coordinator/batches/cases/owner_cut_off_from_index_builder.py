@@ -4,6 +4,14 @@ import recovery
 from support import Federation, check_condition, check_rows, check_success, wait_until
 
 
+def list_failed_runs(federation: Federation, batch_id: str) -> set[str]:
+    """Returns the `run_failed` events of `batch_id` in the logs of all workers."""
+    logs = [path.read_text() for path in federation.state_directory.glob("*/worker1.log")]
+    check_condition(logs, "the logs of the workers", "no file")
+    event = f'event=run_failed job="batch {batch_id}"'
+    return {line for log in logs for line in log.splitlines() if event in line}
+
+
 def case_owner_cut_off_from_index_builder(federation: Federation, peer: str = "e") -> None:
     """The runs of d free the parties' memory for a batch that needs neither d nor `peer`'s link to it."""
     tables = recovery.format_tables("b", "d").replace("keys", 'visible_to.id = ["e"]\nkeys')
@@ -24,8 +32,13 @@ def case_owner_cut_off_from_index_builder(federation: Federation, peer: str = "e
         return f"the link from d to {peer}" in federation.get_status("large")["waiting_for"]
 
     check_condition(wait_until(waits_for_link, 180), "a wait for the link", federation.get_status("large"))
+    # A run that is not withdrawn keeps its memory until its connection times out, and then logs `run_failed`.
+    # So the small batches were not delayed if they finish before any further failure.
+    earlier_failures = list_failed_runs(federation, "large")
     for _ in range(6):
         check_rows(federation.run_command("run", small_file, "--format", "csv"), [["7"]])
+    failures = list_failed_runs(federation, "large") - earlier_failures
+    check_condition(not failures, "the small batches to finish before a run of `large` fails", failures)
     check_condition(waits_for_link(), "a further wait for the link", federation.get_status("large"))
     federation.control_nodes("heal")
     result = federation.run_command("fetch", "large", "--wait", "--format", "csv", timeout_seconds=600)
