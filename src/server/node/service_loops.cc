@@ -43,4 +43,11 @@ std::optional<std::string> ServiceLoops::FindPendingRecovery() const {
   return std::nullopt;
 }
 
+void ServiceLoops::JoinLoops() {
+  for (Loop& loop : loops_) {
+    if (loop.thread.joinable()) loop.thread.join();
+  }
+  loops_.clear();
+}
+
 }  // namespace tercet

@@ -26,7 +26,8 @@ class ServiceLoops {
                  std::function<void()> iteration);
   // The name of a loop with `is_recovery` that has yet to complete an iteration.
   std::optional<std::string> FindPendingRecovery() const;
-  void JoinLoops() { loops_.clear(); }
+  // Iterations may call FindPendingRecovery until it returns.
+  void JoinLoops();
 
  private:
   struct Loop {
