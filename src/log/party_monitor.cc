@@ -80,9 +80,14 @@ void PartyMonitor::RunStandby() {
   do {
     ReconcileRemainingReplicas();
     try {
-      const auto party = std::ranges::find_if(context_.parties, std::bind_front(&PartyMonitor::IsLost, this));
-      if (party != context_.parties.end()) {
-        ReplaceParty(*party);
+      // An unreachable party comes first, since the replacement of one without workers needs its signature.
+      std::optional<size_t> lost;
+      for (size_t party = 0; party < context_.parties.size(); ++party) {
+        if (IsLost(context_.parties[party]) && (!lost || (is_unreachable_[party] && !is_unreachable_[*lost])))
+          lost = party;
+      }
+      if (lost) {
+        ReplaceParty(context_.parties[*lost]);
       } else if (!replica_.HasReconciled()) {
         // If the three parties still append, no earlier process of this one has certified a replacement.
         context_.call(context_.parties[0], kAwaitHeartbeat, nullptr, context_.timeouts.call_timeout,

@@ -72,6 +72,21 @@ TEST_F(ReplacementTest, PartyThatOneSurvivorReachesStays) {
   EXPECT_EQ(GetSummary(1).replacement_entry.index, 0);
 }
 
+TEST_F(ReplacementTest, UnreachablePartyIsReplacedBesideAPartyWithoutWorkers) {
+  cluster_.SetHasLiveWorkers(1, false);
+  // The survivors do not confirm the loss of party 1 yet.
+  WaitForAttempts([](const LogMessage& message) {
+    return message.type.name == kProbeReplica.name && !message.request.is_null() ? Delivery::kDropRequest
+                                                                                 : Delivery::kNormal;
+  });
+  cluster_.StopNode(2);
+  cluster_.SetFilter({});
+  for (const size_t node : {size_t{0}, size_t{1}, kStandby})
+    ASSERT_NO_FATAL_FAILURE(RestartWithReplacement(node));
+  cluster_.AddSnapshot(1, "after");
+  EXPECT_THAT(cluster_.ListSnapshotIds(0), ElementsAre("before", "after"));
+}
+
 TEST_F(ReplacementTest, RestartedStandbyDoesNotInterruptARunningLog) {
   const auto promise_count = std::make_shared<std::atomic<int>>(0);
   const auto has_probed = std::make_shared<std::atomic<bool>>(false);

@@ -33,6 +33,7 @@ void LogCluster::StartNode(size_t node) {
       std::move(call),
       {.retry_interval = 2ms, .poll_interval = 20ms, .replacement_timeout = replacement_timeout_}};
   std::ranges::copy(nodes_[node].added_trust_stores, std::back_inserter(context.trust_stores));
+  context.has_live_workers = [this, node] { return nodes_[node].has_live_workers.load(); };
   if (replacement_timeout_ > 0ms) {
     context.standby_party = kLogOrganizations[3];
     context.observe_replacement = [this, node](const PartyReplacement& replacement) {

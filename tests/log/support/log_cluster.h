@@ -51,6 +51,10 @@ class LogCluster {
     nodes_[node].added_trust_stores.push_back(trust_store);
   }
 
+  void SetHasLiveWorkers(size_t node, bool has_live_workers) {
+    nodes_[node].has_live_workers = has_live_workers;
+  }
+
   // `filter` decides the fate of each later message. Calls to it are serialized.
   void SetFilter(std::function<Delivery(const LogMessage&)> filter);
   // Simulates the round trip of the sequencer's appends.
@@ -72,6 +76,7 @@ class LogCluster {
   struct Node {
     std::shared_mutex mutex;
     std::atomic<bool> is_running = false;
+    std::atomic<bool> has_live_workers = true;
     std::atomic<std::shared_ptr<const PartyReplacement>> replacement;
     std::vector<TrustStore> added_trust_stores;
     std::unique_ptr<QueryLog> log;
