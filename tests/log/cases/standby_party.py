@@ -255,7 +255,11 @@ def case_dated_public_table_of_replaced_publisher(federation: Federation) -> Non
     federation.control_nodes("kill", "a")
     wait_for_event(federation, "b/coordinator", "party_replaced")
     check_answer(federation, "weighted.sql", "300", 90, "--as-of=2026-01-01")
+    for owner in "bc":
+        federation.load_table(owner, "t", select, "--as-of=2026-01-02")
+    federation.approve_query("weighted.sql", ["b", "c"])
     federation.control_nodes("wipe", "d/worker1")
+    check_answer(federation, "weighted.sql", "600", 90, "--as-of=2026-01-02")
     check_answer(federation, "weighted.sql", "600", 90)
 
 
