@@ -1,11 +1,14 @@
 #include "server/failover/file_repair.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 
+#include <algorithm>
 #include <ranges>
 #include <unordered_set>
 #include <vector>
 
+#include "common/error.h"
 #include "common/random_access_file.h"
 #include "net/ledger_checksum.h"
 #include "server/storage/checksummed_store.h"
@@ -35,7 +38,24 @@ std::vector<ByteRange> ListDamagedRanges(std::string_view text) {
     }
     offset += line.size() + 1;
   }
+  std::erase_if(ranges, [](const ByteRange& range) { return range.begin == range.end; });
   return ranges;
+}
+
+// Fills `text`, which has the file's size, and returns the offsets of the unreadable blocks. Those are zeros.
+std::vector<uint64_t> ReadBlocks(const RandomAccessFile& file, std::span<char> text) {
+  constexpr uint64_t kBlockBytes = 4096;  // a page, which the kernel overwrites without reading it
+  std::vector<uint64_t> unreadable_offsets;
+  for (uint64_t offset = 0; offset < text.size(); offset += kBlockBytes) {
+    const std::span<char> block = text.subspan(offset, std::min(kBlockBytes, text.size() - offset));
+    try {
+      file.ReadAt(offset, block);
+    } catch (const EnvironmentError&) {
+      std::ranges::fill(block, '\0');
+      unreadable_offsets.push_back(offset);
+    }
+  }
+  return unreadable_offsets;
 }
 
 }  // namespace
@@ -47,15 +67,23 @@ bool IsIntactValue(const std::filesystem::path& path) {
 
 bool RepairLedger(const std::filesystem::path& path, std::string_view copy) {
   const auto file = OpenRawFile(path, O_RDWR | O_CREAT);
-  std::string text = file->ReadRange(0, file->GetSize());
+  std::string text(file->GetSize(), '\0');
+  const std::vector<uint64_t> unreadable_offsets = ReadBlocks(*file, text);
   bool is_changed = false;
   for (const auto [begin, end] : ListDamagedRanges(text)) {
-    if (end > copy.size() || begin == end) continue;
+    if (end > copy.size()) continue;
     const std::string_view lines = copy.substr(begin, end - begin);
     if (!ListDamagedRanges(lines).empty()) continue;
     file->WriteAt(begin, lines);
     text.replace(begin, lines.size(), lines);
     is_changed = true;
+  }
+  // The lines of such a block are unknown, so appending the missing ones could duplicate them.
+  for (const uint64_t offset : unreadable_offsets) {
+    if (text[offset] != '\0') continue;
+    throw EnvironmentError(
+        fmt::format("cannot read {} at offset {}, and the other coordinator's copy lacks those lines",
+                    path.string(), offset));
   }
   std::unordered_multiset<std::string_view> own_lines;
   for (const std::string_view line : SplitLines(text)) own_lines.insert(line);

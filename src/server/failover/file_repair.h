@@ -10,9 +10,9 @@ namespace tercet {
 // Whether the file of a ChecksummedStore can be read, and matches its checksum.
 bool IsIntactValue(const std::filesystem::path& path);
 
-// Overwrites each run of damaged lines for which `copy` has intact lines at the same offset, and appends the
-// intact lines of `copy` that are still missing. Returns whether the file has changed. Other appends may
-// proceed meanwhile. Throws EnvironmentError.
+// Overwrites each run of damaged or unreadable lines for which `copy` has intact lines at the same offset,
+// and appends the intact lines of `copy` that are still missing. Returns whether the file has changed. Other
+// appends may proceed meanwhile. Throws EnvironmentError.
 bool RepairLedger(const std::filesystem::path& path, std::string_view copy);
 
 }  // namespace tercet

@@ -89,17 +89,21 @@ std::string MirrorSender::ReadMirroredFile(const Session& session, const std::st
   return bytes;
 }
 
+bool MirrorSender::RepairOwnLedger(const Session& session, uint64_t copy_bytes) {
+  const std::string path(kLedgerFileName);
+  const std::filesystem::path own_path = state_directory_ / path;
+  if (copy_bytes == 0 || !RepairLedger(own_path, ReadMirroredFile(session, path, copy_bytes))) return false;
+  ++ledger_repair_count_;
+  spdlog::warn("event=file_repaired_from_mirror path={}", own_path.string());
+  return true;
+}
+
 void MirrorSender::SendDifferingFile(Session& session, const std::string& path,
                                      const MirrorInventory& inventory) {
   const std::filesystem::path own_path = state_directory_ / path;
   const FileDigest& copy = inventory.files.at(path);
   if (path == kLedgerFileName) {
-    const bool is_repaired =
-        copy.byte_count > 0 && RepairLedger(own_path, ReadMirroredFile(session, path, copy.byte_count));
-    if (is_repaired) {
-      ++ledger_repair_count_;
-      spdlog::warn("event=file_repaired_from_mirror path={}", own_path.string());
-    }
+    const bool is_repaired = RepairOwnLedger(session, copy.byte_count);
     return SendFile(session, path, is_repaired && ComputeFileDigest(own_path, copy.byte_count) == copy);
   }
   if (!GetSystemFileSystem().Exists(own_path)) return SendFile(session, path, /*is_append=*/false);
@@ -303,18 +307,34 @@ void MirrorSender::VerifyLedgers() {
   const std::string session_id = session_.value().id;
   const std::string ledger_path(kLedgerFileName);
   const uint64_t ledger_bytes = session_.value().file_sizes[ledger_path];
-  const auto is_equal = [&](const std::string& path, uint64_t byte_count) {
-    const FileDigest own = ComputeFileDigest(state_directory_ / path, byte_count);
-    const FileRange range{.session_id = session_id, .path = path, .byte_count = byte_count};
-    return own == CallMethod(transport_, endpoint_, kDigestMirrorFile, range, GetCallOptions(own.byte_count));
+  const auto fetch_digest = [&](const std::string& path, uint64_t max_bytes, uint64_t expected_bytes) {
+    const FileRange range{.session_id = session_id, .path = path, .byte_count = max_bytes};
+    return CallMethod(transport_, endpoint_, kDigestMirrorFile, range, GetCallOptions(expected_bytes));
   };
-  const bool is_registry_equal = is_equal(kLedgerRegistryPath, UINT64_MAX);
+  const FileDigest registry = ComputeFileDigest(state_directory_ / kLedgerRegistryPath);
+  const bool is_registry_equal =
+      registry == fetch_digest(kLedgerRegistryPath, UINT64_MAX, registry.byte_count);
   // Without the lock, since the ledger is large, and writes only append to it.
   lock.unlock();
-  if (is_registry_equal && is_equal(ledger_path, ledger_bytes)) return;
+  const std::filesystem::path own_path = state_directory_ / ledger_path;
+  const FileDigest own = ComputeFileDigest(own_path, ledger_bytes);
+  const FileDigest copy = fetch_digest(ledger_path, ledger_bytes, ledger_bytes);
+  const bool is_ledger_equal = own == copy && own.byte_count == ledger_bytes;
+  if (is_registry_equal && is_ledger_equal) return;
   lock.lock();
-  SendInSession([&](const Session& session) {
-    if (session.id != session_id) return;
+  if (!session_ || session_->id != session_id) return;
+  if (!is_ledger_equal) {
+    // No new session opens while this ledger cannot be read or repaired, so those errors keep the current
+    // one.
+    const bool is_copy_complete = copy.byte_count == ledger_bytes;  // and may have grown since
+    RepairOwnLedger(*session_, is_copy_complete ? session_->file_sizes[ledger_path] : copy.byte_count);
+    if (GetSystemFileSystem().Exists(own_path) && ComputeFileDigest(own_path).hash.empty()) {
+      throw EnvironmentError(
+          fmt::format("cannot read {}: stop this coordinator, and replace its disk once {} is active",
+                      own_path.string(), kVoterNames.at(election_.GetPeerIndex())));
+    }
+  }
+  SendInSession([&](const Session&) {
     throw EnvironmentError(fmt::format("the two copies of {} differed, and are being repaired",
                                        is_registry_equal ? ledger_path : kLedgerRegistryPath));
   });

@@ -60,7 +60,8 @@ class MirrorSender {
 
   void CheckPeerIsIncluded();
   // Ends the session if the two copies of the egress ledger or of its registry differ, so that the next one
-  // repairs them. No other node has those files.
+  // repairs them. No other node has those files. Throws EnvironmentError instead if this ledger stays
+  // unreadable.
   void VerifyLedgers();
   void CopyState(const LogReader& read_log, const std::stop_token& stop_token);
   // As CopyState, but a failure ends the session instead of throwing.
@@ -73,6 +74,8 @@ class MirrorSender {
   // complete.
   void SendWrite(const std::function<void(Session&, const StateVersion&)>& send);
   StateVersion AllocateVersion();
+  // RepairLedger with the first `copy_bytes` of the mirror's ledger.
+  bool RepairOwnLedger(const Session& session, uint64_t copy_bytes);
   // A step of the initial copy. If only the passive coordinator's file is intact, it repairs this one's.
   void SendDifferingFile(Session& session, const std::string& path, const MirrorInventory& inventory);
   void SendFile(Session& session, const std::string& path, bool is_append, const StateVersion& version = {});

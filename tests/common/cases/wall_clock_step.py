@@ -1,10 +1,9 @@
 """Timed waits do not follow a step of the wall clock."""
 
-import subprocess
 import sys
 import time
-from pathlib import Path
 
+from preloaded_library import compile_preload_prefix
 from support import Federation, check_rows
 
 # Adds the 64-bit number of seconds in the file CONFIG.skew to the wall clock of `node --config CONFIG`.
@@ -55,11 +54,7 @@ int pthread_cond_timedwait(pthread_cond_t* condition, pthread_mutex_t* mutex,
 
 def case_worker_clock_is_set_back(federation: Federation) -> None:
     """Batches continue after the clock of a party's only worker, which was an hour ahead, is corrected."""
-    library_path = federation.directory / "skew.so"
-    compiler = min(Path(sys.prefix, "bin").glob("*-gcc"))
-    command = [compiler, "-shared", "-fPIC", "-xc", "-", "-o", library_path, "-ldl"]
-    subprocess.run(command, input=LIBRARY_SOURCE, text=True, check=True)
-    prefix = ["env", f"LD_PRELOAD={library_path}"]
+    prefix = compile_preload_prefix(federation.directory, LIBRARY_SOURCE)
     federation.start_nodes(
         "CREATE TABLE t (amount INTEGER);", '[tables.t]\nowners = ["b"]\n', command_prefix=prefix
     )

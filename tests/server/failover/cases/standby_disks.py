@@ -7,7 +7,7 @@ import shutil
 import socket
 import subprocess
 import tomllib
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from operations import get_state_directory
@@ -21,12 +21,16 @@ TIMEOUT_SECONDS = 120
 TIMEOUT_OPTION = f"--timeout={TIMEOUT_SECONDS}"
 
 
-def start_pairs(federation: Federation, *options: str, worker_count: int = 1) -> str:
+def start_pairs(
+    federation: Federation, *options: str, worker_count: int = 1, command_prefix: Sequence[str] = ()
+) -> str:
     """Returns the output of `dev up`."""
     policy_file = federation.write_policy(SCHEMA, TABLES, "abc")
     arguments = f"--federation {policy_file} --threads 2 --memory-mib 1024 --standbys".split()
     federation.write_file(QUERY_FILE, "SELECT sum(amount) FROM t")
-    result = federation.run_command("dev", "up", *arguments, f"--workers={worker_count}", *options)
+    result = federation.run_command(
+        "dev", "up", *arguments, f"--workers={worker_count}", *options, command_prefix=command_prefix
+    )
     return check_success(result, "`dev up`").stdout
 
 

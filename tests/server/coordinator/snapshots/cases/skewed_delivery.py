@@ -1,9 +1,6 @@
 """The order of two consecutive deliveries does not depend on the sequencer's clock."""
 
-import subprocess
-import sys
-from pathlib import Path
-
+from preloaded_library import compile_preload_prefix
 from support import Federation, check_rows, check_success
 
 # The sequencer dates its entries by clock_gettime, which is then five minutes ahead.
@@ -20,11 +17,7 @@ time_t time(time_t* result) {
 
 def case_delivery_after_restart_with_skewed_clock(federation: Federation) -> None:
     """A command that starts after its coordinator's restart is not concurrent with an earlier snapshot."""
-    library_path = federation.directory / "skew.so"
-    compiler = min(Path(sys.prefix, "bin").glob("*-gcc"))
-    command = [compiler, "-shared", "-fPIC", "-xc", "-", "-o", library_path]
-    subprocess.run(command, input=LIBRARY_SOURCE, text=True, check=True)
-    prefix = ["env", f"LD_PRELOAD={library_path}"]
+    prefix = compile_preload_prefix(federation.directory, LIBRARY_SOURCE)
     federation.start_nodes(
         "CREATE TABLE t (amount INTEGER);", '[tables.t]\nowners = ["b"]\n', command_prefix=prefix
     )
