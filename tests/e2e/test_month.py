@@ -34,7 +34,8 @@ def test_routine_events_need_no_second_approval(tercet: Tercet, size_disclosure:
             return len({path.name.split("-")[0] for path in directory.glob(f"*/*/state/*/{pattern}/*")})
 
         batch_id = tercet.run("purge", "--keep-last=1", office).stdout.split()[-1]
-        wait_until(lambda: count_batches("outputs") == count_batches("answers") == 1)
+        # The last batch of the examples, and that of the other reports.
+        wait_until(lambda: count_batches("outputs") == count_batches("answers") == 2)
         assert "purged" in tercet.run("fetch", batch_id, office, expected_exit_code=1).stderr
         assert "only the recipient" in tercet.run("purge", batch_id, bank, expected_exit_code=1).stderr
         tercet.run("doctor", bank)

@@ -6,7 +6,7 @@
 #include <map>
 #include <ranges>
 #include <set>
-#include <utility>
+#include <tuple>
 
 #include "cli/commands.h"
 #include "cli/user/client_options.h"
@@ -38,38 +38,41 @@ bool HasQueryInState(const BatchStatus& batch, QueryState state) {
   return std::ranges::count(batch.queries, state, &QueryStatus::state) > 0;
 }
 
-// The recipient gets no row of a feedback report.
-bool HasAnswer(const BatchStatus& batch) {
-  return std::ranges::any_of(batch.queries, [](const QueryStatus& query) {
-    return query.state == QueryState::kReleased && query.feedback_recipients.empty();
-  });
+struct ReportRun {
+  const BatchStatus& batch;
+  const QueryStatus& query;
+};
+
+// Whether `later`, a later run of the same report, counts towards the runs that are kept instead of `run`.
+bool SupersedesRun(const ReportRun& later, const ReportRun& run) {
+  if (run.query.state == QueryState::kFailed) return true;
+  const auto is_absent = [&](const std::string& owner) { return run.query.absent_owners.contains(owner); };
+  const auto is_stale = [&](const std::string& owner) { return run.query.stale_owners.contains(owner); };
+  const std::string& date = run.batch.business_date;
+  return later.query.state == QueryState::kReleased && later.batch.business_date >= date &&
+         (date.empty() || later.batch.business_date > date || later.query.arguments == run.query.arguments) &&
+         std::ranges::all_of(later.query.absent_owners, is_absent) &&
+         std::ranges::all_of(later.query.stale_owners,
+                             [&](const std::string& owner) { return is_absent(owner) || is_stale(owner); });
 }
 
-// Of `batches`, which are in the log's order, those that `--keep-last kept_count` keeps: the `kept_count`
-// newest with an answer, as many with feedback, the failures among them, and each batch with the last answer
-// of a query that has been submitted again without one.
+// Of `batches`, which are finished and in the log's order, those with a released or failed query that fewer
+// than `kept_count` later runs supersede.
 std::set<uint64_t> ListKeptLogIndexes(const std::vector<BatchStatus>& batches, size_t kept_count) {
+  using ReportKey = std::tuple<std::string, std::string, bool>;  // submitter, query name, whether it has rows
+  std::map<ReportKey, std::vector<ReportRun>> runs_by_report;
   std::set<uint64_t> kept_indexes;
-  if (kept_count == 0) return kept_indexes;
-  size_t answer_count = 0;
-  size_t feedback_count = 0;
-  std::map<std::string, bool> has_later_answer;  // by the name of each query of the later batches
   for (const BatchStatus& batch : std::views::reverse(batches)) {
-    bool is_kept = std::max(answer_count, feedback_count) < kept_count;
-    if (batch.IsFinished() && HasAnswer(batch)) is_kept |= answer_count++ < kept_count;
-    if (batch.IsFinished() && HasReleasedFeedback(batch)) is_kept |= feedback_count++ < kept_count;
     for (const QueryStatus& query : batch.queries) {
-      const auto [entry, is_last_run] = has_later_answer.try_emplace(query.name, false);
-      if (query.state != QueryState::kReleased || !batch.IsFinished()) continue;
-      if (std::exchange(entry->second, true) || is_last_run || is_kept) continue;
-      std::cerr << EscapeControlCharacters(fmt::format(
-                       "warning: batch {} is not purged: it has the last answer of {}; name the batch to "
-                       "purge it",
-                       batch.batch_id, query.name))
-                << '\n';
-      is_kept = true;
+      if (query.state != QueryState::kReleased && query.state != QueryState::kFailed) continue;
+      const ReportRun run{batch, query};
+      auto& later_runs = runs_by_report[{batch.submitter, query.name, query.feedback_recipients.empty()}];
+      size_t later_count = 0;
+      for (auto later = later_runs.begin(); later != later_runs.end() && later_count < kept_count; ++later)
+        later_count += SupersedesRun(*later, run) ? 1 : 0;
+      if (later_count < kept_count) kept_indexes.insert(batch.log_index);
+      later_runs.push_back(run);
     }
-    if (is_kept) kept_indexes.insert(batch.log_index);
   }
   return kept_indexes;
 }
@@ -79,11 +82,11 @@ std::vector<BatchStatus> SelectOldBatches(Client& client, const PurgeOptions& op
     throw CLI::RequiredError("batch-ids, --keep-last or --keep-days");
   std::vector<BatchStatus> batches = client.ListBatches();
   std::erase_if(batches, [&](const BatchStatus& batch) {
-    return batch.recipient != client.GetOrganization() || batch.is_purged;
+    return batch.recipient != client.GetOrganization() || batch.is_purged || !batch.IsFinished();
   });
   const std::set<uint64_t> kept_indexes = ListKeptLogIndexes(batches, options.kept_count.value_or(0));
   std::erase_if(batches, [&](const BatchStatus& batch) {
-    return kept_indexes.contains(batch.log_index) || !batch.IsFinished() ||
+    return kept_indexes.contains(batch.log_index) ||
            !(HasQueryInState(batch, QueryState::kReleased) || HasQueryInState(batch, QueryState::kFailed));
   });
   std::erase_if(batches, [&](const BatchStatus& batch) {
@@ -124,7 +127,7 @@ void AddPurgeCommand(CLI::App& app) {
   CLI::Option* ids = command.add_option("batch-ids", options.batch_ids, "Finished batches")->type_name("ID");
   command
       .add_option("--keep-last", options.kept_count,
-                  "Purge all but this many of the newest batches with an answer")
+                  "Keep this many of each report's latest answers, and purge the other batches")
       ->type_name("COUNT")
       ->excludes(ids);
   command.add_option("--keep-days", options.min_age_days, "Purge all but the batches of this many days")

@@ -1,6 +1,9 @@
-"""`purge --keep-last` keeps the last answer of a report whose later batches have none."""
+"""`purge --keep-last` keeps the last complete answers of each report."""
+
+import psycopg
 
 from feedback_support import TOTAL_ROWS, TOTAL_SQL, approve_report, release_feedback, start_register
+from punctual_owners import DATES, OWNERS, check_answer_table, deliver_table, start_owners
 from support import Federation, check_condition, check_rows, check_success, is_refusal
 
 
@@ -37,7 +40,7 @@ def case_batches_without_answer(federation: Federation) -> None:
 
     federation.approve_query("total.sql", "b")
     run_report(federation, "total", 3)
-    check_purge(federation, ["total-2", "count-2"])
+    check_purge(federation, ["total-2"])
     federation.control_nodes("kill", "d")
     check_success(federation.run_command("submit", "total.sql", "--batch-id=stalled"), "`submit`")
     run_report(federation, "own", 1)
@@ -60,3 +63,36 @@ def case_feedback_batches_count_separately(federation: Federation) -> None:
     check_purge(federation, [])
     check_purge(federation, ["feedback-2"], "--include-feedback")
     check_total(federation, "total-2")
+
+
+def case_only_equivalent_answers_count(federation: Federation) -> None:
+    """Ad hoc queries, other submitters, partial reruns and earlier dates purge no answer."""
+    url = start_owners(federation, "--allow-absent=d")
+
+    def run_batch(batch_id: str, date: str, *options: str) -> None:
+        result = federation.run_query("total.sql", f"--as-of={date}", f"--batch-id={batch_id}", *options)
+        check_success(result, f"`run` of {batch_id}")
+
+    run_batch("first", DATES[0])
+    deliver_table(federation, "loans", OWNERS, date=DATES[1], factor=2)
+    run_batch("night", DATES[1])
+    check_purge(federation, ["first"])
+    with psycopg.connect(url, autocommit=True) as connection:
+        connection.execute("SELECT sum(amount) AS total FROM loans")
+    check_purge(federation, [])
+    result = federation.run_command(
+        "submit", "total.sql", f"--as-of={DATES[1]}", "--batch-id=other", organization="b"
+    )
+    check_success(result, "`submit` by b")
+    check_condition(federation.wait_for_batch("other", 60), "the end of the batch", "none")
+    check_purge(federation, [])
+    check_success(
+        federation.run_command("approve", "total.sql", "--allow-absent=d", organization="d"), "`approve`"
+    )
+    run_batch("partial", DATES[1], "--without=d")
+    check_purge(federation, [])
+    check_answer_table(url, [(2220, None)])
+    run_batch("earlier", DATES[0])
+    check_purge(federation, [])
+    run_batch("again", DATES[1])
+    check_purge(federation, ["night", "partial", "earlier"])

@@ -66,6 +66,7 @@ def case_keep_last_after_failures(federation: Federation) -> None:
         result = federation.run_command("run", *query_files, "--batch-id", batch_id)
         check_condition(is_refusal(result, "out of range"), "an overflow", result)
         check_purge(1, expected_ids)
+    check_purge(1, [])
     check_rows(federation.run_command("fetch", "second", "small", "--format=csv"), [["210"]])
     check_purge(0, ["second", "fourth"])
 
