@@ -58,6 +58,30 @@ void AddDeposit(std::vector<Statement>& deposits, const Statement& statement) {
   deposits.push_back(statement);
 }
 
+void CheckDepositOrder(const LogStore& store, const Statement& statement) {
+  const auto revocation = std::get<RevocationRecord>(ParseRecord(statement.text));
+  const CommandOrder order{revocation.start_nanoseconds, revocation.base_index};
+  const uint64_t last_index = store.GetLastPosition().index;
+  for (uint64_t index = revocation.base_index; index < last_index;) {
+    const std::vector<LogEntry> entries = store.ReadEntries(index + 1, last_index);
+    if (entries.empty()) throw EnvironmentError(fmt::format("log entry {} is missing here", index + 1));
+    index = entries.back().position.index;
+    for (const LogEntry& entry : entries) {
+      if (entry.statement.author != statement.author) continue;
+      const Record record = ParseRecord(entry.statement.text);
+      const auto* approval = std::get_if<ApprovalRecord>(&record);
+      if (approval == nullptr || approval->recipient != revocation.recipient ||
+          CommandOrder{approval->start_nanoseconds, approval->base_index} <= order)
+        continue;
+      throw UserError(
+          fmt::format("the approval of {} in log entry {} has a later start time than this command; check "
+                      "the clock of its "
+                      "coordinator, and repeat the command",
+                      statement.author, entry.position.index));
+    }
+  }
+}
+
 void RemoveCommittedDeposits(std::vector<Statement>& deposits, std::span<const LogEntry> committed_entries) {
   for (const LogEntry& entry : committed_entries) {
     std::erase_if(deposits, [&](const Statement& deposit) {

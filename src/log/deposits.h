@@ -21,6 +21,9 @@ void DepositAtParties(const LogContext& context, const Statement& statement,
 // Throws UserError unless `statement` is a revocation with `is_deposit`, within its author's limit.
 // Idempotent.
 void AddDeposit(std::vector<Statement>& deposits, const Statement& statement);
+// For a `statement` that AddDeposit accepts. Throws UserError if `store` has an approval that the author has
+// not seen and that outranks the revocation, since the log could then skip it without an error.
+void CheckDepositOrder(const LogStore& store, const Statement& statement);
 void RemoveCommittedDeposits(std::vector<Statement>& deposits, std::span<const LogEntry> committed_entries);
 
 }  // namespace tercet

@@ -150,6 +150,7 @@ void LogReplica::StoreDeposit(const Statement& statement) {
   const std::scoped_lock lock(mutex_);
   LogMetadata metadata = store_.GetMetadata();
   AddDeposit(metadata.deposits, statement);
+  CheckDepositOrder(store_, statement);
   store_.WriteUpdate(store_.GetLastPosition().index, {}, metadata);
 }
 

@@ -141,10 +141,26 @@ TEST_F(DepositsTest, HoldsBackBatchesWhileTheSequencerLacksItsCa) {
 
 TEST_F(DepositsTest, LaterApprovalOfOneQueryLeavesTheOtherRevoked) {
   ApproveQuery("first", 3);
-  DepositRevocation();
+  RevocationRecord record = kRevocation;
+  cluster_.UseLog(kOwner, [&](QueryLog& log) { record.base_index = log.GetIndex(); });
+  DepositRevocation(record);
   cluster_.UseLog(kOwner, [](QueryLog& log) { log.CatchUp(kLogTestTimeout); });
   EXPECT_TRUE(IsApproved(kOwner, "first"));
   EXPECT_FALSE(IsApproved(kOwner, "second"));
+}
+
+TEST_F(DepositsTest, IsNotConfirmedIfAnUnseenApprovalOutranksIt) {
+  RevocationRecord record = kRevocation;
+  cluster_.UseLog(kOwner, [&](QueryLog& log) { record.base_index = log.GetIndex(); });
+  ApproveQuery("first", 3);
+  cluster_.StopNode(0);
+  EXPECT_THAT([&] { DepositRevocation(record); }, ThrowsMessage<UserError>(HasSubstr("later start time")));
+  EXPECT_EQ(CountDeposits(1) + CountDeposits(2), 0);
+  record.start_nanoseconds = 4;
+  DepositRevocation(record);
+  cluster_.StartNode(0);
+  cluster_.UseLog(kOwner, [](QueryLog& log) { log.CatchUp(kLogTestTimeout); });
+  EXPECT_FALSE(IsApproved(kOwner, "first"));
 }
 
 TEST_F(DepositsTest, NeedsTwoParties) {
