@@ -142,12 +142,15 @@ struct WorkerReport {
   std::set<std::string> segments;
   std::map<std::string, JobReport> jobs;
   Slowdowns slowdowns;
+  std::string build_id;
+  bool is_encrypted = false;  // it encrypts its state
 
   using Self = WorkerReport;
-  static constexpr auto kFields =
-      std::tuple(&Self::id, &Self::thread_count, &Self::memory_budget_bytes, &Self::avoids_secret_tasks,
-                 &Self::is_disk_full, &Self::is_disk_failing, &Self::is_disk_low, &Self::disk_budget_bytes,
-                 &Self::resident_bytes, &Self::segments, &Self::jobs, &Self::slowdowns);
+  // Every build can read the first two, and one that does not expect them can decode no report.
+  static constexpr auto kFields = std::tuple(
+      &Self::build_id, &Self::is_encrypted, &Self::id, &Self::thread_count, &Self::memory_budget_bytes,
+      &Self::avoids_secret_tasks, &Self::is_disk_full, &Self::is_disk_failing, &Self::is_disk_low,
+      &Self::disk_budget_bytes, &Self::resident_bytes, &Self::segments, &Self::jobs, &Self::slowdowns);
   bool operator==(const WorkerReport&) const = default;
 };
 

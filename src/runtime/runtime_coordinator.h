@@ -32,6 +32,7 @@ struct WorkerStatus {
   std::set<std::string> segments;  // IDs, as of the last heartbeat
   size_t local_run_count = 0;      // active runs; zero unless it is live
   size_t secret_run_count = 0;
+  std::string refusal;  // why it is not live although it sends heartbeats, with the remedy
 };
 
 // A section of a checkpoint at the worker with `address`.

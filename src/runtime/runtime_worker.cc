@@ -5,7 +5,9 @@
 #include <mutex>
 #include <ranges>
 
+#include "common/build_id.h"
 #include "common/crypto.h"
+#include "common/encryption/state_encryption.h"
 #include "common/files.h"
 #include "common/system_memory.h"
 #include "common/threads.h"
@@ -53,7 +55,9 @@ class RuntimeWorker::Implementation {
                        GenerateRandomId()},
                 .thread_count = config.thread_count,
                 .memory_budget_bytes = config.memory_budget_bytes,
-                .avoids_secret_tasks = config.avoids_secret_tasks},
+                .avoids_secret_tasks = config.avoids_secret_tasks,
+                .build_id = GetBuildId(),
+                .is_encrypted = GetStateEncryption() != nullptr},
         publisher_(std::make_shared<StatePublisher<WorkerReport>>(
             transport, environment_.coordinator, kUpdateWorkerReport, environment_.options.timeouts)),
         services_(transport, environment_.federation, report_.id, run_directory_, config.thread_count,

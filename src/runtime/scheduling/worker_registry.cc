@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/build_id.h"
+#include "common/encryption/state_encryption.h"
+#include "common/error.h"
 #include "runtime/protocol.h"
 
 namespace tercet {
@@ -14,15 +17,44 @@ size_t CountActiveRuns(const std::map<RunId, RunStatus>& runs) {
   return std::ranges::count_if(runs, [](const auto& run) { return IsActive(run.second.state); });
 }
 
+// WorkerStatus::refusal for the encoded fields of a complete WorkerReport. Another build may evaluate the
+// same plan differently.
+std::string DescribeRefusal(const nlohmann::json& fields) {
+  if (const nlohmann::json& build_id = fields.at(0); build_id != GetBuildId()) {
+    return fmt::format("it runs {}, not {}, so it gets no work; start it from the coordinator's package",
+                       build_id.is_string() ? "version " + build_id.get<std::string>() : "an earlier version",
+                       GetBuildId());
+  }
+  if (GetStateEncryption() && !DecodeValue<bool>(fields.at(1)))
+    return "its encryption is disabled, so it gets no work; copy encryption/data_key.toml there, and restart "
+           "it";
+  return "";
+}
+
 }  // namespace
 
 Message WorkerRegistry::ApplyReport(const Request& request, const std::function<void()>& on_change) {
-  return workers_[request.peer.name].report.ApplyUpdate(request, on_change);
+  Worker& worker = workers_[request.peer.name];
+  const nlohmann::json update = DecodeHeader(request.payload.GetBytes());
+  if (const bool is_complete = update.at(0) == 0; is_complete && !update.at(2).is_null()) {
+    const std::string previous_refusal = std::exchange(worker.refusal, DescribeRefusal(update.at(2)));
+    if (!worker.refusal.empty()) {
+      if (worker.refusal != previous_refusal)
+        spdlog::warn("event=worker_refused worker={} cause={:?}", request.peer.name, worker.refusal);
+      worker.report = {};
+      worker.refusal_time = RuntimeClock::now();
+      on_change();
+      throw UserError(worker.refusal);
+    }
+  }
+  return worker.report.ApplyUpdate(update, on_change);
 }
 
 std::vector<WorkerStatus> WorkerRegistry::ListWorkers(RuntimeClock::time_point cutoff) const {
   std::vector<WorkerStatus> statuses;
   for (const auto& [name, worker] : workers_) {
+    if (!worker.refusal.empty() && worker.refusal_time >= cutoff)
+      statuses.push_back({.name = name, .refusal = worker.refusal});
     if (!worker.report.HasState()) continue;
     const WorkerReport& report = worker.report.GetState();
     statuses.push_back({.name = name,

@@ -21,6 +21,8 @@ class WorkerRegistry {
   WorkerRegistry(Transport& transport, RuntimeTimeouts timeouts)
       : transport_(transport), timeouts_(timeouts) {}
 
+  // Throws UserError for a worker of another build, or one that does not encrypt its state although this
+  // process does. Such a worker is not live.
   Message ApplyReport(const Request& request, const std::function<void()>& on_change);
   std::vector<WorkerStatus> ListWorkers(RuntimeClock::time_point cutoff) const;
   // The job's active local runs on live workers.
@@ -39,6 +41,8 @@ class WorkerRegistry {
     StateMirror<WorkerReport> report;
     std::shared_ptr<StatePublisher<WorkerAssignment>> publisher;
     bool is_live = false;
+    std::string refusal;  // of the last complete report
+    RuntimeClock::time_point refusal_time;
   };
 
   void UpdatePublisher(Worker& worker);

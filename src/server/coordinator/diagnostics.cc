@@ -256,7 +256,11 @@ std::vector<Diagnosis> DiagnoseOrganization(const CoordinatorContext& context, S
   std::vector<WorkerAddress> live_workers;  // the first of `nodes`
   nodes.reserve(workers.size() + context.federation.organizations.size());
   if (workers.empty()) diagnoses.push_back({"workers", false, "no worker has contacted the coordinator"});
+  for (const WorkerStatus& worker : context.runtime.ListWorkers()) {  // also a retired one
+    if (!worker.refusal.empty()) diagnoses.push_back({"worker " + worker.name, false, worker.refusal});
+  }
   for (const WorkerStatus& worker : workers) {
+    if (!worker.refusal.empty()) continue;
     if (worker.is_live) {
       live_workers.push_back({worker.name, worker.address});
       nodes.push_back({"worker " + worker.name, {context.organization, worker.address}});

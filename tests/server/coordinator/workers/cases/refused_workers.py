@@ -1,0 +1,80 @@
+"""A coordinator gives no work to a worker of another build, or to one that would store it in plaintext."""
+
+import re
+import shutil
+import subprocess
+from contextlib import contextmanager
+from pathlib import Path
+
+from feedback_support import (
+    FEEDBACK_SQL,
+    approve_report,
+    load_loans,
+    release_feedback,
+    start_nodes,
+    write_policy,
+)
+from support import EXECUTABLE, Federation, check_condition, check_success, wait_until
+
+
+@contextmanager
+def run_worker(executable, config_directory):
+    command = [executable, "node", "--config", config_directory / "worker2.toml"]
+    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as node:
+        try:
+            yield
+        finally:
+            node.kill()
+
+
+def wait_for_diagnosis(federation: Federation, pattern: str) -> None:
+    def has_diagnosis() -> bool:
+        return re.search(pattern, federation.run_command("doctor", organization="b").output) is not None
+
+    check_condition(wait_until(has_diagnosis, 60), f"a diagnosis that matches {pattern}", "none")
+
+
+def case_retired_worker_returns_without_key(federation: Federation) -> None:
+    """It stores no rows or shares, `doctor` names the cause, and it joins once it has the key."""
+    write_policy(federation)
+    start_nodes(federation, worker_count=2)
+    directory, machine_directory = federation.state_directory / "b", federation.state_directory / "b_retired"
+    federation.control_nodes("kill", "b/worker2")
+    check_success(federation.run_command("retire-worker", "worker2", organization="b"), "`retire-worker`")
+    shutil.copytree(directory, machine_directory, ignore=shutil.ignore_patterns("state"))
+    key_path = federation.directory / federation.write_file("master.key", "ab" * 32)
+    key_path.chmod(0o600)
+    check_success(federation.run_command("set-key", directory, "--key-file", key_path), "`set-key`")
+    federation.control_nodes("restart", "b/coordinator", "b/worker1")
+    federation.wait_until_healthy("b")
+
+    with run_worker(EXECUTABLE, machine_directory):
+        wait_for_diagnosis(federation, "copy encryption/data_key.toml")
+        load_loans(federation)
+        approve_report(federation, "feedback", FEEDBACK_SQL)
+        release_feedback(federation, "night")
+    paths = [
+        path
+        for name in ("segments", "feedback", "outputs")
+        for path in federation.state_directory.glob(f"b*/state/worker2/**/{name}/*")
+    ]
+    check_condition(not paths, "no rows or shares at worker2", paths)
+    federation.control_nodes("restart", "b/worker2")
+    wait_for_diagnosis(federation, "enabled on coordinator, worker1, worker2")
+
+
+def case_worker_of_another_build(federation: Federation) -> None:
+    """A worker whose executable has another build ID is not live, and `doctor` names both versions."""
+    write_policy(federation)
+    start_nodes(federation, worker_count=2)
+    report = check_success(federation.run_command("doctor", organization="b"), "`doctor`").output
+    # The compiler may store the bytes after the first 16 separately.
+    prefix = re.findall(r"version (\S+\+[0-9a-f]+)", report)[0][:16].encode()
+    executable = federation.directory / "tercet"
+    executable.write_bytes(Path(EXECUTABLE).read_bytes().replace(prefix, b"9" + prefix[1:]))
+    executable.chmod(0o700)
+    federation.control_nodes("kill", "b/worker2")
+    with run_worker(executable, federation.state_directory / "b"):
+        wait_for_diagnosis(federation, r"runs version 9\S+, not \S+, so it gets no work")
+    federation.control_nodes("restart", "b/worker2")
+    federation.wait_until_healthy("b")
