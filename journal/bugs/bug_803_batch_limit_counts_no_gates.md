@@ -1,7 +1,8 @@
-# Bug 803: the limit on a batch counts no gates (open)
+# Bug 803: the limit on a batch counted no gates
 
 - **Found by** an independent test of the fixes of capacity, by a model.
-- **Symptom.** `approve` of 60 one-line `string_agg` queries on strings of 32 bytes takes 3.4 GiB at the coordinator, and refuses none.
-- **Cause.** By reading: the limit of bug 711 counts constants and operations, while each query keeps its own circuits until the batch is lowered.
-- **Fix.** None yet. A limit on gates needs the gate counts of the nights, which must still run.
-- **Test.** `oversized_queries.batch_with_large_circuits` is expected to fail.
+- **Symptom.** `approve` of 60 one-line `string_agg` queries on strings of 32 bytes took 3.4 GiB at the coordinator, and refused none.
+- **Cause.** The limit of bug 711 counted constants and operations, while each query keeps its own circuits until the batch is lowered. These had up to 3.5 million gates each.
+- **Fix.** The child process also reports the gates of a query's distinct circuits, and a batch may have 40 million. The nights with manifests need at most 1.1 million.
+- **Test.** `oversized_queries.batch_with_large_circuits`.
+- **Cost.** A circuit that several queries use counts once for each. A batch holds 11 such queries; the others are refused, and go into another batch.

@@ -8,6 +8,7 @@ namespace tercet {
 struct CompilationSize {
   uint64_t constant_bytes = 0;   // see plan/constant_bytes.h
   uint64_t operation_count = 0;  // on shares
+  uint64_t gate_count = 0;       // of the distinct circuits
 };
 
 // The query of CompileBatch for `query` alone. Sets `size`.

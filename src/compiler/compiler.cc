@@ -23,11 +23,23 @@
 #include "compiler/query_tiers.h"
 #include "compiler/search/plan_search.h"
 #include "compiler/search_results.h"
+#include "mpc/circuit_schedule.h"
 #include "plan/analysis/nan_sign.h"
 #include "plan/constant_bytes.h"
 
 namespace tercet {
 namespace {
+
+uint64_t CountGates(const Program& program) {
+  std::set<const CircuitSchedule*> schedules;
+  uint64_t gate_count = 0;
+  for (const Operation& operation : program.operations) {
+    const auto* circuit = std::get_if<operation::EvaluateCircuit>(&operation.parameters);
+    if (circuit != nullptr && schedules.insert(circuit->schedule.get()).second)
+      gate_count += circuit->schedule->GetCircuit().gates.size();
+  }
+  return gate_count;
+}
 
 // Each thread holds the programs of two trials.
 constexpr unsigned kMaxThreadCount = 8;
@@ -94,11 +106,12 @@ class BatchCompiler {
   // `plan` is the result of Compile for one query.
   CompilationSize MeasureSize(const BatchPlan& plan) const {
     // With defers_plan_refusals, only the trial has a program.
+    const Program& trial_program =
+        searches_.front() ? searches_.front()->GetBestTrial().program : plan.program;
     return {
         .constant_bytes = database_.CountCachedBytes() + imported_bytes_.front() + CountConstantBytes(plan),
-        .operation_count =
-            std::max(plan.program.operations.size(),
-                     searches_.front() ? searches_.front()->GetBestTrial().program.operations.size() : 0)};
+        .operation_count = std::max(plan.program.operations.size(), trial_program.operations.size()),
+        .gate_count = std::max(CountGates(plan.program), CountGates(trial_program))};
   }
 
  private:

@@ -27,19 +27,21 @@ json CompileAlone(const json& request) {
           {"feedback_recipients", feedback.recipients},
           {"has_few_owners", feedback.few_owners_cause.has_value()},
           {"constant_bytes", size.constant_bytes},
-          {"operation_count", size.operation_count}};
+          {"operation_count", size.operation_count},
+          {"gate_count", size.gate_count}};
 }
 
 ScreenedQuery ScreenQuery(const json& request, const std::stop_token& stop_token) {
   try {
     const json response = CallIsolatedCached(kScreenQuery, request, kCompilationLimits, stop_token);
-    return {.refusal = response.at("refusal").get<std::optional<std::string>>(),
-            .tables = response.at("tables").get<std::vector<std::string>>(),
-            .disclosures = response.at("disclosures").get<std::vector<std::string>>(),
-            .is_detail = response.at("is_detail"),
-            .feedback_recipients = response.at("feedback_recipients").get<std::set<std::string>>(),
-            .has_few_owners = response.at("has_few_owners"),
-            .size = {response.at("constant_bytes"), response.at("operation_count")}};
+    return {
+        .refusal = response.at("refusal").get<std::optional<std::string>>(),
+        .tables = response.at("tables").get<std::vector<std::string>>(),
+        .disclosures = response.at("disclosures").get<std::vector<std::string>>(),
+        .is_detail = response.at("is_detail"),
+        .feedback_recipients = response.at("feedback_recipients").get<std::set<std::string>>(),
+        .has_few_owners = response.at("has_few_owners"),
+        .size = {response.at("constant_bytes"), response.at("operation_count"), response.at("gate_count")}};
   } catch (const IsolatedCallError& error) {
     return {.refusal = DescribeFatalQuery(error), .is_fatal = true};
   }
@@ -63,18 +65,20 @@ std::optional<std::string> BatchSizeLimit::AddQuery(const CompilationSize& size)
         size.constant_bytes >> 20, kMaxSize.constant_bytes >> 20);
   }
   const CompilationSize total{total_.constant_bytes + size.constant_bytes,
-                              total_.operation_count + size.operation_count};
+                              total_.operation_count + size.operation_count,
+                              total_.gate_count + size.gate_count};
   if (total.constant_bytes <= kMaxSize.constant_bytes &&
-      (total_.operation_count == 0 || total.operation_count <= kMaxSize.operation_count)) {
+      (total_.operation_count == 0 ||
+       (total.operation_count <= kMaxSize.operation_count && total.gate_count <= kMaxSize.gate_count))) {
     total_ = total;
     return std::nullopt;
   }
   return fmt::format(
-      "with this query, the batch has {} MiB of constants and public rows and {} operations on shares, but "
-      "the "
-      "limits are {} MiB and {} operations; put the query into another batch",
-      total.constant_bytes >> 20, total.operation_count, kMaxSize.constant_bytes >> 20,
-      kMaxSize.operation_count);
+      "with this query, the batch has {} MiB of constants and public rows, {} operations on shares and {} "
+      "circuit gates, but the limits are {} MiB, {} operations and {} gates; put the query into another "
+      "batch",
+      total.constant_bytes >> 20, total.operation_count, total.gate_count, kMaxSize.constant_bytes >> 20,
+      kMaxSize.operation_count, kMaxSize.gate_count);
 }
 
 std::vector<ScreenedQuery> ScreenQueries(const Catalog& catalog, const std::vector<QueryText>& queries,

@@ -29,8 +29,8 @@ struct ScreenedQuery {
 // Every node compiles all queries of a batch in its own process, so their sizes have a common limit.
 class BatchSizeLimit {
  public:
-  static constexpr CompilationSize kMaxSize{.constant_bytes = uint64_t{256} << 20,
-                                            .operation_count = 4'000'000};
+  static constexpr CompilationSize kMaxSize{
+      .constant_bytes = uint64_t{256} << 20, .operation_count = 4'000'000, .gate_count = 40'000'000};
 
   // Counts a query of `size`, or returns its refusal if it does not fit beside the counted ones.
   std::optional<std::string> AddQuery(const CompilationSize& size);
