@@ -41,10 +41,30 @@ std::map<std::string, std::vector<std::string>> GroupMissingInputsByTable(const 
   return missing_by_table;
 }
 
+// Whether `approval` refuses a run on `tables` whatever is delivered later: it pins another snapshot than
+// `versions` has, or does not allow the absence of an owner that `request` leaves out.
+bool RefusesRequest(const Federation& federation, const Approval& approval, const BatchRequest& request,
+                    const SnapshotVersions& versions, const std::set<std::string>& tables) {
+  for (const auto& [table, parts] : approval.query.required_versions) {
+    for (const auto& [owner, version] : parts) {
+      const bool can_be_absent = request.absent_owners.contains(owner) ||
+                                 (federation.late_owner_rule && approval.terms.absent_owners.contains(owner));
+      if (!can_be_absent && FindVersion(versions, table, owner) != version) return true;
+    }
+  }
+  const auto lacks_term = [&](const std::string& owner) {
+    return request.absent_owners.contains(owner) && !approval.terms.absent_owners.contains(owner);
+  };
+  return approval.owner != approval.recipient && std::ranges::any_of(tables, [&](const std::string& name) {
+           const TableDefinition& table = federation.tables.at(name);
+           return !table.is_public && std::ranges::any_of(table.owners, lacks_term);
+         });
+}
+
 // Whether each owner of `tables` that `request` does not leave out has an unexpired approval of `query` and
-// its arguments.
+// its arguments, which does not refuse the request.
 bool HasAllApprovals(const CoordinatorContext& context, const BatchRequest& request,
-                     const std::string& recipient, const BatchQuery& query,
+                     const SnapshotVersions& versions, const std::string& recipient, const BatchQuery& query,
                      const std::set<std::string>& tables) {
   return context.log.ReadState([&](const LogState& state) {
     const auto has_approved = [&](const std::string& owner) {
@@ -52,6 +72,7 @@ bool HasAllApprovals(const CoordinatorContext& context, const BatchRequest& requ
                                                                    recipient, context.federation.policy_hash);
       if (request.absent_owners.contains(owner)) return true;
       if (approval == nullptr || approval->IsExpiredAt(std::time(nullptr))) return false;
+      if (RefusesRequest(context.federation, *approval, request, versions, tables)) return false;
       const std::optional<QueryTemplate>& query_template = approval->query.query_template;
       return !query_template || !CatchRefusal([&] { query_template->SelectArguments(query.arguments); });
     };
@@ -100,6 +121,7 @@ DecidingQueries SelectDecidingQueries(const CoordinatorContext& context, const B
   QueryArguments arguments = request.arguments;
   arguments.emplace("as_of", request.business_date);
   const std::string recipient = ResolveRecipient(context.federation, request.recipient);
+  const SnapshotVersions versions = SelectVersions(context, request.versions, request.business_date);
   std::mutex mutex;
   DecidingQueries approved_queries;
   DecidingQueries all_queries;
@@ -115,8 +137,8 @@ DecidingQueries SelectDecidingQueries(const CoordinatorContext& context, const B
     const std::string hash = ComputeApprovalHash(query);
     const std::set<std::string> tables =
         ListRequestedTables(context.federation, {request.queries[index]}, arguments);
-    const bool is_approved =
-        !is_refused && !tables.empty() && HasAllApprovals(context, request, recipient, query, tables);
+    const bool is_approved = !is_refused && !tables.empty() &&
+                             HasAllApprovals(context, request, versions, recipient, query, tables);
     const std::scoped_lock lock(mutex);
     const auto add_to = [&](DecidingQueries& queries) {
       queries.tables.insert(tables.begin(), tables.end());
