@@ -534,13 +534,18 @@ Admission AdmitBatch(const CoordinatorContext& context, LateOwnerService& late_o
     CheckPolicyIsCurrent(context);
     CheckPolicyIsAdopted(context);
     CheckCarryOvers(context, request.absent_owners, request.queries, request.arguments);
+    const SnapshotVersions initial_versions = SelectBatchVersions(context, request);
     BatchRecord record =
         DecideBatch(context, late_owners, MatchApprovedLayouts(context, request, ListArguments(request)));
     record.batch_id = logged_id;
     record.request_hash = request_hash;
     const BatchRequest decided_request = AddOmittedOwners(request, record.omitted_owners);
     // A delivery during the compilation supersedes an input, which must not refuse a query for good.
-    const auto is_outdated = [&] { return record.versions != SelectBatchVersions(context, decided_request); };
+    // DecideBatch keeps the refusals of its earlier passes, which may have read the initial versions.
+    const auto is_outdated = [&] {
+      return record.versions != SelectBatchVersions(context, decided_request) ||
+             initial_versions != SelectBatchVersions(context, request);
+    };
     const auto is_unapproved = [](const BatchQuery& query) { return !query.awaited_owners.empty(); };
     try {
       if (std::ranges::any_of(record.queries, is_unapproved) && is_outdated())
