@@ -1,11 +1,12 @@
 # Bug 797: a subtotal without a known label or a conclusive sum is stored (open in part)
 
 - **Found by** the fix of [bug 655](bug_655_totals_above_last_rows.md), and an independent test of it, by a model.
-- **Symptom.** The row was stored with exit code 0 if its summands cancelled or were all in ignored columns, if it was rounded and stood above its group or after a small first group, or if it was a mean such as `North Average` above the last 8 rows. It still is if its summands are few and small.
+- **Symptom.** The row was stored with exit code 0 if its summands cancelled or were all in ignored columns, if it was rounded and stood above its group or after a small first group, or if it was a mean such as `North Average` above the last 8 rows. It still is if its summands are few and small, if it is such a mean, or if it is a subtotal only in ignored columns.
 - **Cause.** Ordinary rows match such sums by chance, as a ledger's postings and 3 + 4 + 2 = 9 do. Ignored columns were not parsed.
-- **Fix.** Ignored fields that have only numbers get the same `SumProfile` as columns. `GroupTracker` allows for rounding. Cancellation excuses a match only if another row has that amount, with either sign, or if the amount is small. `GROUP Average` is a label like `GROUP Total`.
-- **No fix for the rest.** `Alton,3`, `Bath,4`, `York,2`, `North,9` is also the export of four towns, byte for byte, and `StoresRowsThatOnlyResembleATotal` requires such rows to be stored. A reader sees only the bytes, the schema and the declaration, so it stores both files or refuses both. Refusing every number that is the sum of its neighbours refuses most columns of small integers ([bug 661](bug_661_footer_like_row.md)).
-- **Not tried.** Unlabelled subtotals are followed only in the first 2 MB, unless one is the sum of all rows above; those of signed amounts only among the first 512 numbers; and means above the last 8 rows are found only by that label.
+- **Fix.** Ignored fields that have only numbers are searched for the sum of all other rows. `GroupTracker` allows for rounding. Cancellation excuses a match only if another row has that amount, with either sign, or if the amount is small.
+- **Failed attempts.** `GROUP Average` as a label refused names such as `30-Day SOFR Average`, and subtotals in ignored fields refused journals with an unsigned amount ([bug 856](bug_856_ordinary_csv_refused.md)). Both are undone.
+- **No fix for small sums.** `Alton,3`, `Bath,4`, `York,2`, `North,9` is also the export of four towns, byte for byte, and `StoresRowsThatOnlyResembleATotal` requires such rows to be stored. A reader sees only the bytes, the schema and the declaration, so it stores both files or refuses both. Refusing every number that is the sum of its neighbours refuses most columns of small integers ([bug 661](bug_661_footer_like_row.md)).
+- **Not tried.** Unlabelled subtotals are followed only in the first 2 MB, unless one is the sum of all rows above; those of signed amounts only among the first 512 numbers; and means above the last 8 rows are not compared with the mean of their group.
 - **Workaround.** Export without subtotals, or declare a `--control-total` or `--control-count` of the data rows.
-- **Test.** In `CsvTotalsTest`: `RefusesAnUnlabelledSubtotalOfSignedAmounts`, `RefusesARoundedSubtotalAboveItsGroupOrAfterASmallOne`, `RefusesAGroupAverageLabelButNoRating`, `RefusesATotalInAFieldThatTheTableLacks`. `undetected_totals_and_lost_rows.subtotal_of_few_small_numbers` is expected to fail.
-- **Cost.** `tercet reference` on 2 million rows with four ignored fields of numbers took 3.07, 2.39 and 2.58 s of CPU time, against 2.29, 1.78 and 1.87 s. Of 100 generated files with seven ignored columns of numbers, 1 is refused, and none of 100 ledgers and 100 account statements.
+- **Test.** In `CsvTotalsTest`: `RefusesAnUnlabelledSubtotalOfSignedAmounts`, `RefusesARoundedSubtotalAboveItsGroupOrAfterASmallOne`, `RefusesAGrandTotalInAFieldThatTheTableLacks`. `subtotal_of_few_small_numbers`, `mean_between_groups` and `subtotal_in_ignored_column` of `undetected_totals_and_lost_rows` are expected to fail.
+- **Cost.** `tercet reference` on 2 million rows with four ignored fields of numbers took 3.07, 2.39 and 2.58 s of CPU time, against 2.29, 1.78 and 1.87 s.

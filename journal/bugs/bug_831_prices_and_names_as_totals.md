@@ -1,9 +1,8 @@
-# Bug 831: price lists, and small sums beside `All Risks`, were refused as totals
+# Bug 831: price lists, and small sums beside `All Risks`, are refused as totals (open)
 
 - **Found by** an independent test of the fix of [bug 655](bug_655_totals_above_last_rows.md), by a model.
-- **Symptom.** 2 to 5% of generated lists of six prices times a quantity needed `--total-row keep`. So did a file in which `All Risks,7` followed 3 and 4.
-- **Cause.** Both the check of sums and that of a final mean took the digits of a number for its improbability, although such a column has only a few dozen values. In 100 such lists, all 3 refusals came from the mean. A text with the word All was a label like Total.
-- **Fix.** A mean is no sign by itself if another row has that number and the column's first 512 numbers have at most 64 values. In a column with a quarter of repeated numbers, a sum below its maximum has the odds of the number of values. A name with All is a label only beside a sum of three digits, or the sum of all other rows.
-- **Remaining.** Of lists of 10 rows, which show few repetitions, the check of sums refuses up to 1.3%, against 1.7% before; of 40 rows, up to 0.1% against 0.6% (1,000 files for each of 24 sets of prices and quantities). `All Risks,7` beside only 3 and 4 has two readings, and stays refused.
-- **Test.** In `CsvTotalsTest`: `StoresALastPriceThatIsTheMeanIfAnotherRowHasIt`, `RarelyFindsATotalAmongPricesTimesAQuantity`, `TakesANameWithAllForALabelOnlyBesideALargeSumOrThatOfAllRows`.
-- **Cost.** An unlabelled mean or subtotal that is one of such a column's ordinary values is stored, as is `All North,7` below 3 and 4 in a longer file ([bug 797](bug_797_subtotal_without_conclusive_sum.md)).
+- **Symptom.** 2 to 5% of generated lists of six prices times a quantity need `--total-row keep`. So does a file in which `All Risks,7` follows 3 and 4.
+- **Cause.** Both the check of sums and that of a final mean take the digits of a number for its improbability, although such a column has only a few dozen values. In 100 such lists, all 3 refusals came from the mean. A text with the word All is a label like Total.
+- **Failed attempt.** Three exemptions: for a final mean that another row has, for a sum below the maximum of a column of repeated numbers, and for a name with All beside a small or round sum. They also stored true totals ([bug 855](bug_855_exemptions_stored_subtotals.md)), which is worse than a refusal, and are deleted.
+- **Workaround.** Declare `--total-row keep`, as the message says.
+- **Test.** `files_like_reports.name_with_all_beside_small_sum` and `last_price_equal_to_mean` are expected to fail.

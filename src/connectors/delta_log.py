@@ -46,9 +46,18 @@ def read_actions(file_system: pyarrow.fs.FileSystem, path: str) -> list[dict[str
     return actions
 
 
+def is_complete_checkpoint(name: str, log_names: set[str]) -> bool:
+    """delta-rs ignores a checkpoint that lacks a part, and a file of another name, such as a partial copy."""
+    if match := re.fullmatch(r"(\d{20}\.checkpoint)\.\d{10}\.(\d{10})\.parquet", name):
+        part_names = (f"{match[1]}.{part:010}.{match[2]}.parquet" for part in range(1, int(match[2]) + 1))
+        return int(match[2]) > 0 and all(part_name in log_names for part_name in part_names)
+    return re.fullmatch(r"\d{20}\.checkpoint\.(parquet|[0-9a-fA-F-]{36}\.(json|parquet))", name) is not None
+
+
 def check_log(dataset: pyarrow.dataset.Dataset, version: int, report_progress: Callable[[], None]) -> None:
     """`dataset` is the table at `version`. The commits up to its last checkpoint are not read."""
     entries = dataset.filesystem.get_file_info(pyarrow.fs.FileSelector("_delta_log"))
+    log_names = {entry.base_name for entry in entries}
     commit_paths, compacted_paths, first_version = {}, [], 0
     for entry in entries:
         match = re.fullmatch(r"(\d{20})\.(json|checkpoint\..*|\d{20}\.compacted\.json)", entry.base_name)
@@ -56,10 +65,10 @@ def check_log(dataset: pyarrow.dataset.Dataset, version: int, report_progress: C
             continue
         if match[2] == "json":
             commit_paths[int(match[1])] = entry.path
-        elif match[2].startswith("checkpoint"):
-            first_version = max(first_version, int(match[1]) + 1)
-        else:
+        elif match[2].endswith("compacted.json"):
             compacted_paths.append(entry.path)
+        elif int(match[1]) >= first_version and is_complete_checkpoint(entry.base_name, log_names):
+            first_version = int(match[1]) + 1
     for entry in entries:
         if entry.base_name.startswith(f"{first_version - 1:020}.checkpoint.") and entry.size == 0:
             raise UserError(f"{entry.path} is empty; {REMEDY}")

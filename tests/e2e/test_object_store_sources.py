@@ -319,6 +319,13 @@ def test_delta_table_with_an_incomplete_log_is_refused(bank, lake):
     lake.run_script("DeltaTable('gaps').create_checkpoint()")
     first_commit.unlink()
     assert ": 5 rows" in bank.add_snapshot("gaps")
+    (log / "_last_checkpoint").unlink()
+    checkpoint = log / f"{5:020}.checkpoint.parquet"
+    for suffix in [f"{1:010}.{2:010}.parquet", "parquet.tmp"]:
+        checkpoint = checkpoint.rename(log / f"{5:020}.checkpoint.{suffix}")
+        assert "lacks commit 0" in bank.add_snapshot("gaps", expected_exit_code=1)
+    checkpoint.rename(log / f"{5:020}.checkpoint.{1:010}.{1:010}.parquet")
+    assert ": 5 rows" in bank.add_snapshot("gaps")
 
 
 # `rewrite` replaces a data file of three rows, and returns its size.

@@ -252,6 +252,7 @@ std::vector<std::string> ExpandSourcePattern(const fs::path& pattern, const fs::
   const std::set<fs::path> selected_paths(paths.begin(), paths.end());
   for (const fs::path& marker : markers)
     CheckCommitMarker(marker, [&](const fs::path& path) { return selected_paths.contains(path); });
+  CheckExportMarkers(files);  // a literal file name lists no directory
   return CheckTableFormats(std::move(files));
 }
 

@@ -45,12 +45,6 @@ bool IsImprobable(__int128 number, const std::vector<__int128>& values, bool is_
          (max / 1000 - min / 1000 > step || (is_count && (min > 2 * number + 2 || max < number / 2)));
 }
 
-// Whether `number` recurs in a column of few distinct values, such as prices, whose span is then no evidence.
-bool IsRecurringValue(__int128 number, const SumProfile& numbers) {
-  const std::vector<__int128>& sample = numbers.groups.first_numbers;
-  return std::ranges::count(sample, number) > 1 && std::set(sample.begin(), sample.end()).size() <= 64;
-}
-
 // A number may vary only after a label or an initial parenthesis, so that the pattern matches no other rows.
 std::string MakeLinePattern(std::string_view line, const std::string& separator) {
   constexpr size_t kMaxPrefixBytes = 100;
@@ -198,8 +192,7 @@ class FooterChecker {
             value.find_first_of("123456789", value.find_first_of(".,")) == std::string_view::npos;
         if (!is_count && CompareSum(number, sum / summand_count, 1, type) == kNone) continue;
         has_statistic = has_count_or_mean = true;
-        is_improbable |= (is_count || !IsRecurringValue(number, numbers)) &&
-                         IsImprobable(number, values, is_count && profile_.row_count + 2 >= row_count_);
+        is_improbable |= IsImprobable(number, values, is_count && profile_.row_count + 2 >= row_count_);
       }
       if (has_statistic || match == kNone) ++(has_statistic ? statistic_count : other_count);
     }

@@ -270,8 +270,10 @@ void CsvProfile::CheckTotalRows(const CsvColumns& csv_columns, const CsvHeader& 
     check_line(FindTotalRow(numbers, marked_rows, column.parser.GetType(), needs_label),
                column.definition.name);
   }
+  if (needs_label) return;
+  // A sum of adjacent rows is no sign here: a journal's unsigned amounts have one in each entry.
   for (const auto& [field, numbers] : ignored_numbers)
-    check_line(FindTotalRow(numbers, {}, GetIgnoredNumberType(), needs_label), header.field_names[field]);
+    check_line(FindGrandTotalRow(numbers, GetIgnoredNumberType()), header.field_names[field]);
 }
 
 __int128 GetSummand(const ParsedValue& parsed, const SqlType& type) {

@@ -43,7 +43,7 @@ struct CsvProfile {
   // values read them alike, and exactly. So 31/12/2026 anywhere in a column settles 01/02/2026, and 10.25
   // settles 1.500.
   void ChooseSpellings(const CsvColumns& csv_columns, CsvLayout& layout) const;
-  // Throws CsvError if FindTotalRow finds a row in some field, and no declaration says that it is data.
+  // Throws CsvError if a column has a total or an ignored field a grand total, unless it is declared as data.
   void CheckTotalRows(const CsvColumns& csv_columns, const CsvHeader& header) const;
 
   uint64_t row_count = 0;

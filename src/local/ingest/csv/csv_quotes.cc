@@ -14,7 +14,10 @@ constexpr size_t kMaxAddressLineCount = 4;
 // The lines of a record, as an exporter without quoting would have meant them.
 struct EnclosedLines {
   size_t row_count = 0;             // they have a row's fields, and at least half of their values are valid
-  size_t valid_row_count = 0;       // those of them without an invalid value
+  size_t exact_row_count = 0;       // those of them without a surplus field
+  size_t typed_row_count = 0;       // the exact ones with a valid number, date or BOOLEAN
+  size_t line_count = 0;            // without empty ones
+  bool has_exact_ends = true;       // the first and the last have as many fields as a row
   bool has_short_end = false;       // the first or the last has fewer fields than a row
   bool has_only_line_feeds = true;  // between them
   bool has_spaced_word_in_rows = true;  // each row below the first line has a field such as " Paris"
@@ -49,11 +52,16 @@ EnclosedLines InspectLines(const CsvColumns& columns, const CsvRecord& record) {
     const bool is_first = line.line_number == 1;
     lines.has_only_line_feeds &= text.empty() || line.line_break == "\n";
     lines.has_short_end |= (is_first || text.empty()) && line.fields.size() < field_count;
+    lines.has_exact_ends &= !(is_first || text.empty()) || line.fields.size() == field_count;
+    lines.line_count += line.text.empty() ? 0 : 1;
     if (line.text.empty() || line.fields.size() < field_count) continue;
     const auto [valid_count, invalid_count] = CountRowValues(columns, line.fields, field_count);
     if (valid_count < invalid_count) continue;
     ++lines.row_count;
-    lines.valid_row_count += invalid_count == 0 ? 1 : 0;
+    if (line.fields.size() == field_count) {
+      ++lines.exact_row_count;
+      lines.typed_row_count += valid_count > 0 ? 1 : 0;
+    }
     lines.has_spaced_word_in_rows &= is_first || std::ranges::any_of(line.fields, IsSpacedWord);
   }
   return lines;
@@ -77,13 +85,18 @@ CsvFeature ClassifyLines(const CsvColumns& columns, const CsvHeader& header, con
   if (lines.row_count < 2) return kCertainQuotes;
   const bool is_prose =
       !header.is_padded && HasSpaceAfterEachSeparator(text, columns.GetLayout().dialect.separator);
+  const bool has_doubled_quote = text.find('"') != std::string_view::npos;
   // Without quoting, the record would not even start and end with rows.
-  if (lines.has_short_end && (is_prose || text.find('"') != std::string_view::npos)) return kCertainQuotes;
+  if (lines.has_short_end && (is_prose || has_doubled_quote)) return kCertainQuotes;
   const bool is_spreadsheet_cell = lines.has_only_line_feeds && record.line_break == "\r\n";
-  if (lines.row_count <= kMaxAddressLineCount &&
-      (is_spreadsheet_cell || (is_prose && lines.has_spaced_word_in_rows)))
-    return kCertainQuotes;
-  return lines.row_count == 2 && lines.valid_row_count < 2 ? kQuotedInvalidRow : kQuotedRows;
+  const bool has_words = is_prose && lines.has_spaced_word_in_rows;
+  if (lines.row_count <= kMaxAddressLineCount && (is_spreadsheet_cell || has_words)) return kCertainQuotes;
+  const size_t min_row_count = has_words || has_doubled_quote        ? 50
+                               : columns.GetLayout().field_count > 1 ? 3
+                                                                     : 10;
+  const bool is_table = lines.has_exact_ends && lines.exact_row_count >= min_row_count &&
+                        2 * lines.exact_row_count >= lines.line_count;
+  return is_table || lines.typed_row_count > kMaxAddressLineCount ? kQuotedRows : kFewQuotedRows;
 }
 
 }  // namespace

@@ -50,7 +50,7 @@ std::vector<Sign> ListSigns() {
       {kPadding, "has spaces around a text, as its whole column has", "trim-spaces", padding, kNoPadding},
       {kQuotedRows, "opens a quote that encloses further rows, or a value of several lines", "quote",
        quoting},
-      {kQuotedInvalidRow, "opens a quote that encloses further rows, or a value of several lines", "quote",
+      {kFewQuotedRows, "opens a quote that encloses further rows, or a value of several lines", "quote",
        quoting, kCertainQuotes},
       {kNeedlessQuotes, "has quotes that its text does not need", "quote", quoting, kCertainQuotes},
       {kUnreadQuotes, "has {} around a text, as its whole column has", "quote",

@@ -30,10 +30,10 @@ enum class CsvFeature {
   kNoTextExport,  // neither PostgreSQL nor MySQL writes it; it counts for all columns
   kNoIdentifier,  // it has no digit
   kNeedlessQuotes,
-  kQuotedRows,        // no other value refutes it, since stray quotes may stand beside proper ones
-  kQuotedInvalidRow,  // only two lines resemble rows, and one of them has an invalid value
-  kCertainQuotes,     // which no exporter without quoting can have written
-  kDecimalComma,      // in a field that the table lacks
+  kQuotedRows,     // no other value refutes it, since stray quotes may stand beside proper ones
+  kFewQuotedRows,  // as free text has by chance
+  kCertainQuotes,  // which no exporter without quoting can have written
+  kDecimalComma,   // in a field that the table lacks
   // Of a row.
   kTotal,
   kTrailer,

@@ -1,8 +1,12 @@
 #include "local/ingest/csv/csv_title.h"
 
+#include <fnmatch.h>
+
 #include <algorithm>
+#include <cctype>
 #include <optional>
 #include <set>
+#include <utility>
 
 #include "local/ingest/csv/csv_columns.h"
 #include "local/ingest/csv/csv_text.h"
@@ -10,13 +14,15 @@
 namespace tercet {
 namespace {
 
+constexpr size_t kMaxDateLineBytes = 200;
 // A line such as `Opening balance,1200.50` is a property of the export if its key has only these words.
 constexpr std::string_view kKeyWords =
     " account accounting am as at author balance bank bic bis branch business by closing code company "
     "count created currency cutoff date datum department description end endsaldo anfangssaldo entity "
     "erstellt export exported extract file filter from generated holder iban id institution konto "
     "kontoinhaber kontonummer kontostand name no number of on opening page period prepared printed "
-    "records reference report reporting rows run saldo scope sorted source stand start statement status "
+    "records reference report reporting rows run saldo scope sorted sortierung source stand start statement "
+    "status "
     "stichtag system time title to type unit user version von währung year zeitraum ";
 
 size_t CountFilledFields(const CsvRecord& record) {
@@ -27,7 +33,11 @@ size_t CountFilledFields(const CsvRecord& record) {
 // decimal comma after a key does not count as one.
 bool IsTitleKey(std::string_view text) {
   text = TrimSpaces(text.substr(0, text.find_first_of(",;\t|")));
-  if (text.starts_with("# ") || text.ends_with(':') || text.find(": ") != std::string_view::npos) return true;
+  const size_t comment_offset = text.find_first_not_of("# ");
+  const bool is_comment =
+      text.starts_with('#') && comment_offset != std::string_view::npos &&
+      std::isdigit(static_cast<unsigned char>(text[comment_offset])) == 0;  // unlike #4711
+  if (is_comment || text.ends_with(':') || text.find(": ") != std::string_view::npos) return true;
   const std::string name = NormalizeName(text);
   for (std::string_view rest = name; !rest.empty();) {
     const std::string_view word = rest.substr(0, rest.find_first_of("_-."));
@@ -41,6 +51,14 @@ bool IsTitleKey(std::string_view text) {
 bool IsNumberOrDate(std::string_view text) {
   return text.find_first_not_of("0123456789.,-/") == std::string_view::npos &&
          text.find_first_of("0123456789") != std::string_view::npos;
+}
+
+// Whether the only comma of `line` is that of a date, as in `As of December 31, 2026`.
+bool HasOnlyCommaOfDate(const std::string& line) {
+  constexpr const char* kPattern =
+      "?(* )@(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)*([a-z.]) [0-9]?([0-9]), [12][09][0-9][0-9]*";
+  return line.size() <= kMaxDateLineBytes && std::ranges::count(line, ',') == 1 &&
+         fnmatch(kPattern, line.c_str(), FNM_EXTMATCH | FNM_CASEFOLD) == 0;
 }
 
 class TitleChecker {
@@ -58,6 +76,7 @@ class TitleChecker {
       for (size_t index = 0; index < lines_.size(); ++index) {
         if (IsEarlierHeader(index, separator))
           FailLine(index, " starts the first of two parts with different headers, unless it is a title");
+        if (StartsRegularTable(index, separator)) table_index = std::min(table_index, index);
       }
       table_index = std::min(table_index, FindTable(separator));
     }
@@ -89,12 +108,12 @@ class TitleChecker {
     }
   }
 
-  // A title consists of lines with one value, and either one line with several, or any number of comments and
-  // properties with distinct keys. An export has a header and a row, and so has another form. Returns the
-  // index of its first line, or the number of lines.
+  // Of several lines with several values, a title has distinct keys, and a comment or property after each
+  // unknown one. A header and its rows have not. Returns the index of the first of them, or the number of
+  // lines.
   size_t FindTable(const std::string& separator) const {
     std::optional<size_t> first_index;  // of the lines with several values
-    bool has_unknown_key = false;
+    bool has_unknown_key = false;       // in the latest of them
     std::set<std::string> keys;
     for (size_t index = 0; index < lines_.size(); ++index) {
       if (index > 0 && IsNumberOrDate(lines_[index - 1].text) && IsNumberOrDate(lines_[index].text))
@@ -102,15 +121,43 @@ class TitleChecker {
       const CsvRecord record = ParseFields(lines_[index].text, separator);
       const size_t value_count = CountFilledFields(record);
       if (value_count == 0 || record.fields.size() == 1) continue;
-      if (has_unknown_key) return *first_index;
+      if (separator == "," && HasOnlyCommaOfDate(lines_[index].text)) continue;
       // Only the header's separator may be padding. Another one may precede the NULL of a row.
-      if (value_count == 1 && (!first_index || separator == layout_.dialect.separator)) continue;
+      if (value_count == 1 && !has_unknown_key && (!first_index || separator == layout_.dialect.separator))
+        continue;
       const std::string_view key = std::ranges::find_if_not(record.fields, IsBlankField)->text;
-      has_unknown_key = !IsTitleKey(key) || !keys.emplace(key).second;
-      if (has_unknown_key && first_index) return *first_index;
+      const bool is_unknown = !IsTitleKey(key);
+      if (!keys.emplace(key).second || (is_unknown && has_unknown_key)) return *first_index;
+      has_unknown_key = is_unknown;
       first_index = first_index.value_or(index);
     }
-    return lines_.size();
+    return has_unknown_key && keys.size() > 1 ? *first_index : lines_.size();
+  }
+
+  // Whether the lines from `first_index` on are too regular for a title, whatever their keys: three have
+  // equally many fields and at least three values, twelve have two values, or five have a number in the same
+  // field, which the same unit may follow.
+  bool StartsRegularTable(size_t first_index, const std::string& separator) const {
+    const size_t field_count = ParseFields(lines_[first_index].text, separator).fields.size();
+    size_t filled_line_count = 0;
+    size_t pair_line_count = 0;
+    std::vector<size_t> number_counts(field_count);
+    std::vector<std::string> units(field_count);
+    for (const CsvExcerpt& line : lines_.subspan(first_index)) {
+      const CsvRecord record = ParseFields(line.text, separator);
+      if (record.fields.size() != field_count) break;
+      if (CountFilledFields(record) >= 3 && ++filled_line_count == 3) return true;
+      if (CountFilledFields(record) >= 2 && ++pair_line_count == 12) return true;
+      for (size_t index = 0; index < field_count; ++index) {
+        std::string_view text = record.fields[index].text;
+        const std::string unit(text.substr(std::min(text.find(' '), text.size())));
+        if (field_count > 1) text.remove_suffix(unit.size());
+        if (std::exchange(units[index], unit) != unit) number_counts[index] = 0;
+        number_counts[index] = IsNumberOrDate(text) ? number_counts[index] + 1 : 0;
+        if (number_counts[index] == 5) return true;
+      }
+    }
+    return false;
   }
 
   // Quotes that are malformed also under the header's separator count as ordinary characters.

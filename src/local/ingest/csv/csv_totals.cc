@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
-#include <set>
 
 #include "common/ascii.h"
 
@@ -41,31 +40,26 @@ bool IsTotalWord(std::string_view word) {
   constexpr auto kWords = std::to_array<std::string_view>(
       {"total", "totals", "totale", "totales", "totaal", "totalt", "subtotal", "sum", "summe", "summa",
        "somme", "gesamt", "insgesamt", "ergebnis", "zwischensumme", "overall"});
-  return word.size() >= 3 && std::ranges::any_of(kWords, [&](std::string_view expected) {
+  if (word.size() < 3) return false;
+  return word == "All" || word == "all" ||  // ALL is a currency
+         std::ranges::any_of(kWords, [&](std::string_view expected) {
            return std::ranges::equal(word, expected, {}, ConvertLetterToLowerCase);
          });
 }
 
-// The bit of the mark that `text` has by its first or its last word, or by the word after an initial "Sub "
-// or "Grand ". Zero if it has none.
-[[gnu::flatten]] uint32_t ClassifyWords(std::string_view text) {
+// In its first or its last word, or after an initial "Sub " or "Grand ".
+[[gnu::flatten]] bool HasTotalWord(std::string_view text) {
   for (const std::string_view prefix : {"sub ", "sub-", "grand "}) {
     if (std::ranges::equal(text.substr(0, prefix.size()), prefix, {}, ConvertLetterToLowerCase))
       text.remove_prefix(prefix.size());
   }
   const auto first = std::ranges::find_if(text, IsLetter);
-  if (first == text.end()) return 0;
-  const std::string_view first_word(first, std::find_if_not(first, text.end(), IsLetter));
+  if (first == text.end()) return false;
+  const auto first_end = std::find_if_not(first, text.end(), IsLetter);
   const auto last = std::find_if(text.rbegin(), text.rend(), IsLetter);
-  const std::string_view last_word(std::find_if_not(last, text.rend(), IsLetter).base(), last.base());
-  const bool has_one_word = first_word.data() == last_word.data();
-  if (IsTotalWord(first_word) || (!has_one_word && IsTotalWord(last_word)))
-    return 1U << MarkedRows::kLabelMark;
-  const auto is_all = [](std::string_view word) {
-    return word == "All" || word == "all";
-  };  // ALL is a currency
-  if (!is_all(first_word) && !is_all(last_word)) return 0;
-  return 1U << (has_one_word ? MarkedRows::kLabelMark : MarkedRows::kNameMark);
+  return IsTotalWord({first, first_end}) ||
+         (last.base() != first_end &&
+          IsTotalWord({std::find_if_not(last, text.rend(), IsLetter).base(), last.base()}));
 }
 
 bool IsNullField(const CsvFormat& format, const CsvField& field) {
@@ -112,13 +106,7 @@ struct Evidence {
 
 class TotalFinder {
  public:
-  TotalFinder(const SumProfile& profile, const SqlType& type) : profile_(profile), type_(type) {
-    for (const __int128 number : profile.groups.first_numbers) {
-      if (CountSubtotals(number) > 0) continue;
-      ++other_count_;
-      other_magnitudes_.insert(GetMagnitude(number));
-    }
-  }
+  TotalFinder(const SumProfile& profile, const SqlType& type) : profile_(profile), type_(type) {}
 
   // The numbers of such a column add up by construction, as 1 + 2 = 3 does.
   bool IsConstantOrRowNumber() const {
@@ -131,8 +119,7 @@ class TotalFinder {
 
   void FindUnmarkedTotals() {
     for (const SumProfile::Candidate& candidate : profile_.candidates) {
-      if (CompareGroup(candidate.number, {candidate.sum_above, candidate.step_above}).IsConclusive() ||
-          IsGrandTotal(candidate.number))
+      if (CompareGroup(candidate.number, {candidate.sum_above, candidate.step_above}).IsConclusive())
         AddLine(candidate.line_number);
     }
     for (const auto& [line_number, number, group] : profile_.groups.trailing_subtotals) {
@@ -147,13 +134,20 @@ class TotalFinder {
       evidence.odds /= static_cast<double>(evidence.summand_count);
       if (evidence.IsConclusive() && evidence.odds >= 1000) AddLine(line_number);
     }
+    FindGrandTotals();
+  }
+
+  void FindGrandTotals() {
+    for (const SumProfile::Candidate& candidate : profile_.candidates) {
+      if (IsGrandTotal(candidate.number)) AddLine(candidate.line_number);
+    }
     const auto [min, negated_max] = profile_.minima;
     if (IsGrandTotal(min.first)) AddLine(min.second);
     if (IsGrandTotal(-negated_max.first)) AddLine(negated_max.second);
   }
 
   // Weaker evidence suffices if every row with the mark has it.
-  void FindMarkedTotals(const std::vector<uint64_t>& line_numbers, size_t mark) {
+  void FindMarkedTotals(const std::vector<uint64_t>& line_numbers, bool is_label) {
     std::vector<SumProfile::Candidate> rows;
     std::ranges::copy_if(profile_.candidates, std::back_inserter(rows), [&](const auto& candidate) {
       return std::ranges::binary_search(line_numbers, candidate.line_number);
@@ -164,12 +158,6 @@ class TotalFinder {
     for (size_t index = 0; index + (has_all_rows ? 0 : 1) < rows.size(); ++index) {
       bool is_sum = false;
       for (const NumberSum& sum : ListSummedRanges(rows, index)) {
-        // All Risks may be a product, so a small number must be the sum of all other rows.
-        const bool is_label =
-            mark == MarkedRows::kLabelMark ||
-            (mark == MarkedRows::kNameMark &&
-             (sum.nonzero_count + rows.size() >= profile_.sum.nonzero_count ||
-              GetMagnitude(rows[index].number) >= 100 * static_cast<double>(profile_.step)));
         const bool is_sum_above = sum.value == rows[index].sum_above.value;
         Evidence evidence = is_label
                                 ? Evidence(rows[index].number, sum, type_, profile_.step)
@@ -216,10 +204,6 @@ class TotalFinder {
     if (const ptrdiff_t repeat_count = count - CountSubtotals(number); repeat_count >= kMaxLevelCount)
       evidence.odds =
           std::min(evidence.odds, static_cast<double>(numbers.size()) / static_cast<double>(repeat_count));
-    // A column of a few prices times a quantity has only so many values, however many digits they have.
-    if (4 * other_magnitudes_.size() <= 3 * other_count_ &&
-        other_magnitudes_.upper_bound(GetMagnitude(number)) != other_magnitudes_.end())
-      evidence.odds = std::min(evidence.odds, static_cast<double>(other_magnitudes_.size()));
     // Postings that cancel leave the amount of one of them, which a subtotal of signed amounts is not.
     if (count == 1 && std::ranges::count(numbers, -number) == 0 &&
         evidence.odds >= 1000 * static_cast<double>(evidence.summand_count))
@@ -254,8 +238,6 @@ class TotalFinder {
 
   const SumProfile& profile_;
   const SqlType& type_;
-  size_t other_count_ = 0;  // of the first numbers that are no matches of the GroupTracker
-  std::set<double> other_magnitudes_;
   uint64_t first_line_number_ = 0;
 };
 
@@ -268,12 +250,9 @@ bool MarkedRows::AddRow(const CsvFormat& format, const CsvRecord& record) {
     line_numbers[mark].push_back(record.line_number);
     is_kept = true;
   };
-  uint32_t word_marks = 0;
-  for (const CsvField& field : record.fields) word_marks |= ClassifyWords(field.text);
-  for (const size_t mark : {kLabelMark, kNameMark})
-    add_mark(mark, [&] { return (word_marks >> mark & 1) != 0; });
-  for (size_t field = 0; field < std::min(record.fields.size(), kMarkCount - kFirstNullMark); ++field)
-    add_mark(kFirstNullMark + field, [&] { return IsNullField(format, record.fields[field]); });
+  add_mark(kLabelMark, [&] { return std::ranges::any_of(record.fields, HasTotalWord, &CsvField::text); });
+  for (size_t field = 0; field < std::min(record.fields.size(), kMarkCount - 1); ++field)
+    add_mark(kLabelMark + 1 + field, [&] { return IsNullField(format, record.fields[field]); });
   return is_kept;
 }
 
@@ -378,9 +357,16 @@ uint64_t FindTotalRow(const SumProfile& profile, const MarkedRows& marked_rows, 
   if (profile.candidates.empty() || finder.IsConstantOrRowNumber()) return 0;
   if (!needs_label) finder.FindUnmarkedTotals();
   for (size_t mark = 0; mark < MarkedRows::kMarkCount; ++mark) {
-    if (mark < MarkedRows::kFirstNullMark || !needs_label)
-      finder.FindMarkedTotals(marked_rows.line_numbers[mark], mark);
+    const bool is_label = mark == MarkedRows::kLabelMark;
+    if (is_label || !needs_label) finder.FindMarkedTotals(marked_rows.line_numbers[mark], is_label);
   }
+  return finder.GetFirstLine();
+}
+
+uint64_t FindGrandTotalRow(const SumProfile& profile, const SqlType& type) {
+  TotalFinder finder(profile, type);
+  if (profile.candidates.empty() || finder.IsConstantOrRowNumber()) return 0;
+  finder.FindGrandTotals();
   return finder.GetFirstLine();
 }
 
@@ -400,8 +386,7 @@ bool IsSubtotalLabel(std::string_view text) {
 }
 
 std::optional<std::string_view> GetSubtotalGroup(std::string_view text) {
-  if (text == "Above Average" || text == "Below Average") return std::nullopt;  // ratings
-  for (const std::string_view suffix : {" Total", " Ergebnis", " Average", " Mittelwert"}) {
+  for (const std::string_view suffix : {" Total", " Ergebnis"}) {
     if (text.ends_with(suffix)) return text.substr(0, text.size() - suffix.size());
   }
   return std::nullopt;

@@ -26,13 +26,11 @@ struct NumberSum {
   uint64_t nonzero_count = 0;
 };
 
-// The first rows that have each mark: a word such as Total, a name such as All Risks, or NULL in one of the
-// first fields. If a file has subtotals, so have its first marked rows.
+// The first rows that have each mark: a word such as Total, or NULL in one of the first fields. If a file has
+// subtotals, so have its first marked rows.
 struct MarkedRows {
   static constexpr size_t kLabelMark = 0;
-  static constexpr size_t kNameMark = 1;
-  static constexpr size_t kFirstNullMark = 2;
-  static constexpr size_t kMarkCount = 17;
+  static constexpr size_t kMarkCount = 16;
   static constexpr size_t kMaxRowCount = 16;
 
   // Returns whether `record` is kept.
@@ -103,10 +101,12 @@ SumMatch CompareSum(__int128 number, __int128 exact_sum, double count, const Sql
 // unlikely to be a coincidence. Zero if there is none. With `needs_label`, only rows with such words count.
 uint64_t FindTotalRow(const SumProfile& profile, const MarkedRows& marked_rows, const SqlType& type,
                       bool needs_label);
+// Likewise, but only for the sum of all other rows.
+uint64_t FindGrandTotalRow(const SumProfile& profile, const SqlType& type);
 
 // Whether `text` names a subtotal or grand total, whatever the row's numbers.
 bool IsSubtotalLabel(std::string_view text);
-// Of the label "GROUP Total" or "GROUP Average", as Excel writes it. nullopt for another text.
+// Of the label "GROUP Total", as Excel writes it. nullopt for another text.
 std::optional<std::string_view> GetSubtotalGroup(std::string_view text);
 
 }  // namespace tercet

@@ -519,11 +519,10 @@ TEST(CsvConversionTest, RefusesQuotesAroundValuesThatContinueTheirColumns) {
   for (const char* rows : {"1,\"Via Roma\n00184,Roma\"\n2,x\n", "1,x\n2,\"Via Roma\n20121,Milano\"\n"})
     EXPECT_THAT(ReadCsv(kColumns, std::string("id,name\n") + rows), HasSubstr("encloses further rows"))
         << rows;
-  for (const char* last_row : {"3,\"a\nb\"\n", "3,\"5\"\" pipe\"\n"}) {
-    const std::string content = std::string("id,name\n1,\"Steps\n2,mix\"\n") + last_row;
-    EXPECT_THAT(ReadCsv(kColumns, content), HasSubstr("encloses further rows")) << last_row;
-    EXPECT_THAT(ReadCsv(kColumns, content, {.quote = "\""}), HasSubstr("1|Steps\n2,mix\n3|")) << last_row;
-  }
+  for (const char* last_row : {"3,\"a\nb\"\n", "3,\"5\"\" pipe\"\n"})
+    EXPECT_THAT(ReadCsv(kColumns, std::string("id,name\n1,\"Steps\n2,mix\"\n") + last_row),
+                HasSubstr("1|Steps\n2,mix\n3|"))
+        << last_row;
 }
 
 TEST(CsvConversionTest, RefusesAnEscapeThatTheCastOfANestedValueWouldDrop) {

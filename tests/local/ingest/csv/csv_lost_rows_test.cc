@@ -49,18 +49,34 @@ TEST(CsvLostRowsTest, RefusesTwoPairsOfStrayQuotesAroundTypedRows) {
               HasSubstr("line 2 opens a quote"));
 }
 
-TEST(CsvLostRowsTest, RefusesStrayQuotesAroundAnyNumberOfRowsWhateverTheOtherRowsAre) {
+TEST(CsvLostRowsTest, RefusesStrayQuotesAroundAnyNumberOfRows) {
   for (const std::string& columns : {kAmount, std::string("name VARCHAR, amount VARCHAR")}) {
     for (const int row_count : {0, 1, 2, 4}) {
       const std::string quoted_rows =
           "\"Alder, Inc,1.50\n" + RepeatRow("Town,{}.25\n", row_count) + "Birch\",2.50\n";
-      for (const std::string& other_rows : {std::string(), quoted_rows, quoted_rows + "Elm,1\n",
-                                            std::string("\"5\"\" pipe\",1\n\"a\nb\",2\n")})
+      for (const std::string& other_rows : {std::string(), quoted_rows, quoted_rows + "Elm,1\n"})
         EXPECT_THAT(ReadCsv(columns, fmt::format("name,amount\n{}{}", quoted_rows, other_rows)),
                     HasSubstr("line 2 opens a quote"))
             << quoted_rows << other_rows;
     }
   }
+}
+
+TEST(CsvLostRowsTest, RefusesStrayQuotesAroundFiveTypedRowsBesideProperQuotes) {
+  EXPECT_THAT(ReadCsv(kAmount, "name,amount\n\"Alder, Inc,1.50\n" + RepeatRow("Town,{}.25\n", 4) +
+                                   "Birch\",2.50\n\"5\"\" pipe\",1\n\"a\nb\",2\n"),
+              HasSubstr("line 2 opens a quote"));
+}
+
+TEST(CsvLostRowsTest, StoresNotesAndAddressesBesideOtherValuesOfSeveralLines) {
+  const std::string note = "Dear Sir,\nLimit raised to 15,000, see file";
+  EXPECT_EQ(ReadCsv("id INTEGER, note VARCHAR, amount INTEGER",
+                    "id,note,amount\n1,\"" + note + "\",5\n2,\"a\nb\",7\n"),
+            "1|" + note + "|5\n2|a\nb|7\n");
+  EXPECT_EQ(
+      ReadCsv("id VARCHAR, address VARCHAR, country VARCHAR",
+              "id,address,country\nC1,\"6 High St\nLeeds\",UK\nC2,\"5 Via Roma, Apt 4\nRome, 00184\",IT\n"),
+      "C1|6 High St\nLeeds|UK\nC2|5 Via Roma, Apt 4\nRome, 00184|IT\n");
 }
 
 TEST(CsvLostRowsTest, StoresQuotedListsAndSpreadsheetCells) {
@@ -83,7 +99,7 @@ TEST(CsvLostRowsTest, RefusesAnEarlierExportOfAnyLength) {
         "Kunde\tNr\tOrt\nBo\tA\tYork\n", "Loans\n\nClient, City\n\nAlder, York\n\n",
         "Date;Sum\n2026-01-05;7\n", "Type;Code\nAccount;A\nAccount;B\n",
         "\"Kunde\";\"Ort\"\n\"Al\nder\";\"York\"\n", "Alder;1.5\n", "Account;Balance\n4711;\n",
-        "Nr\n17\n18\n"}) {
+        "Nr\n17\n18\n", "Report:;Loans\nUser:;Ann\nAccount;Ort\nAlder;York\n"}) {
     for (const CsvFormat& format : {CsvFormat{}, {.separator = ","}}) {
       EXPECT_THAT(ReadCsv(kAmount, first_export + "name,amount\nElm,5\n", format),
                   HasSubstr("state --title-lines"))
@@ -96,8 +112,22 @@ TEST(CsvLostRowsTest, SkipsATitleOfTextsCommentsAndProperties) {
   for (const std::string title :
        {"Acme, Inc.\nLoans of 2026\n31.12.2026\n", "# Exported: 1 May, 2026\n# Source: Leeds, UK\n",
         "Kontoinhaber;Acme\nAnfangssaldo;1.200,50 EUR\nEndsaldo;7,25 EUR\n\n",
-        "\"Acme, Inc.\"\nCost centre:;A7\nApproved by:;Lee, Ann\n"})
+        "\"Acme, Inc.\"\nCost centre:;A7\nApproved by:;Lee, Ann\n",
+        "Acme Bank, N.A.\nAs of December 31, 2026\n", "Report;Loans\nPortfolio;Corporate\nCurrency;EUR\n",
+        "#loans, all\n#Leeds, UK\n",
+        "\"Girokonto\";\"DE12\"\n\"\"\n\"Kontostand vom 31.01.2026:\";\"1.200,50 EUR\"\n"})
     EXPECT_EQ(ReadCsv(kAmount, title + "name;amount\nElm;5\n"), "Elm|5.00\n") << title;
+}
+
+TEST(CsvLostRowsTest, RefusesAnEarlierExportWhoseRowsStartLikePropertiesOrComments) {
+  for (const std::string& first_export :
+       {"Account;Ort;Wert\n" + RepeatRow("Loan: {0};York;x\n", 2),
+        "Account;Ort\n" + RepeatRow("Loan: {};York\n", 11),
+        "Account;Wert\n" + RepeatRow("Loan: {0};{0}\n", 5), "No.;Ort\n" + RepeatRow("# {};York\n", 1)}) {
+    EXPECT_THAT(ReadCsv("name VARCHAR, day DATE", first_export + "name,day\nAlder,2026-01-13\n"),
+                HasSubstr("line 1 starts a table above the header"))
+        << first_export;
+  }
 }
 
 TEST(CsvLostRowsTest, RefusesAnEarlierExportOfTwoColumnsWithoutPlainNumbers) {

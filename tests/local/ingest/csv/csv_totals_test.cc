@@ -149,55 +149,58 @@ TEST(CsvTotalsTest, RefusesARoundedSubtotalAboveItsGroupOrAfterASmallOne) {
   ExpectRefusedTotal("East,a,5.01\nEast,Ost,5.01\n" + north.rows, total, Group("South", 15).rows);
 }
 
-TEST(CsvTotalsTest, RefusesAGroupAverageLabelButNoRating) {
+TEST(CsvTotalsTest, StoresNamesThatEndInAverage) {
   const std::string rows = Group("North", 12).rows;
-  for (const std::string mean : {"x,North Average,71.11\n", "x,Nord Mittelwert,9\n"})
-    ExpectRefusedTotal(rows, mean, rows);
-  EXPECT_THAT(ReadCsv(kColumns, kHeader + "x,Above Average,5\nx,Below Average,7\n" + rows), HasRowCount(14));
+  const std::string names =
+      "x,30-Day SOFR Average,5\nx,Above Average,7\nWeighted Average,a,2\nWeighted Average,b,3\n";
+  EXPECT_THAT(ReadCsv(kColumns, kHeader + names + rows), HasRowCount(16));
 }
 
-TEST(CsvTotalsTest, RefusesATotalInAFieldThatTheTableLacks) {
+TEST(CsvTotalsTest, RefusesAGrandTotalInAFieldThatTheTableLacks) {
   const std::string columns = "region VARCHAR, name VARCHAR";
   const Group north("North", 12);
   const Group south("South", 200'000);
-  ExpectRefusedTotal(north.rows, FormatTotal("North,Nord", north.cents), north.rows, columns);
+  ExpectRefusedTotal("", FormatTotal("North,Nord", north.cents), north.rows, columns);
   ExpectRefusedTotal(south.rows, FormatTotal("Bank,Book", south.cents), "", columns);
   EXPECT_THAT(ReadCsv(columns, kHeader + north.rows + south.rows), HasRowCount(200'012));
 }
 
-TEST(CsvTotalsTest, TakesANameWithAllForALabelOnlyBesideALargeSumOrThatOfAllRows) {
-  const std::string small_rows = "a,Fire,3\na,Theft,4\n";
-  std::string later_rows;
-  for (int row = 0; row < 10; ++row) later_rows += fmt::format("a,Flood,{}\n", 2 + row % 4);
-  EXPECT_THAT(ReadCsv(kColumns, kHeader + small_rows + "a,All Risks,7\n" + later_rows), HasRowCount(13));
-  ExpectRefusedTotal("", "a,All Risks,7\n", small_rows);
-  ExpectRefusedTotal("a,Fire,301\na,Theft,409\n", "a,All Risks,710\n", later_rows);
-}
-
-TEST(CsvTotalsTest, RarelyFindsATotalAmongPricesTimesAQuantity) {
-  constexpr int kFileCount = 5000;
+TEST(CsvTotalsTest, StoresAJournalWithAnIgnoredUnsignedAmount) {
   std::mt19937_64 random(1);
-  constexpr std::array kPrices = {499, 999, 1499, 1999, 2999, 4999};
-  constexpr std::array kQuantities = {1, 1, 1, 1, 2, 2, 3, 4, 5};
-  for (const uint64_t row_count : {20, 40, 200}) {
-    int refusal_count = 0;
-    for (int file = 0; file < kFileCount; ++file) {
-      SumProfile profile;
-      for (uint64_t line_number = 1; line_number <= row_count; ++line_number) {
-        const __int128 price = kPrices[random() % kPrices.size()];
-        profile.AddNumber(price * kQuantities[random() % kQuantities.size()], line_number,
-                          /*is_marked=*/false);
-      }
-      refusal_count += FindTotalRow(profile, {}, MakeDecimalType(9, 2), /*needs_label=*/false) != 0 ? 1 : 0;
+  std::string content = "name,amount,gross\n";
+  for (int entry = 0; entry < 30; ++entry) {
+    int64_t credit = 0;
+    for (int posting = 0; posting <= entry % 3; ++posting) {
+      const auto debit = static_cast<int64_t>(1000 + random() % 900'000);
+      content += fmt::format("a,{0},{0}\n", FormatCents(debit));
+      credit += debit;
     }
-    EXPECT_LE(refusal_count, kFileCount / 1000) << row_count << " rows";
+    content += fmt::format("a,-{0},{0}\n", FormatCents(credit));
   }
+  EXPECT_THAT(ReadCsv(kColumns, content), HasRowCount(90));
 }
 
-TEST(CsvTotalsTest, StoresALastPriceThatIsTheMeanIfAnotherRowHasIt) {
+TEST(CsvTotalsTest, RefusesSmallOrRoundSubtotalsWhoseNameHasAll) {
+  ExpectRefusedTotal("", "a,All Risks,7\n", "a,Fire,3\na,Theft,4\n");
+  ExpectRefusedTotal("a,Car,250000\na,Home,400000\n", "a,All products,650000\n",
+                     "b,Car,120000\nb,Home,310000\nb,All products,430000\n");
+}
+
+TEST(CsvTotalsTest, RefusesASubtotalOfRepeatedFeesBesideALargerAmount) {
+  constexpr std::array kFees = {1250, 2999, 4575, 8999, 12'345};
+  std::string rows;
+  int64_t cents = 0;
+  for (size_t row = 0; row < 12; ++row) {
+    rows += FormatTotal("a,Fee", kFees[row % kFees.size()]);
+    cents += kFees[row % kFees.size()];
+  }
+  ExpectRefusedTotal(rows, FormatTotal("a,North", cents), rows + "b,Refund,-2500.17\n" + rows);
+}
+
+TEST(CsvTotalsTest, RefusesAFinalMeanAlsoIfAnotherRowHasIt) {
   std::string rows;
   for (const int cents : {998, 5000, 1997, 4001, 499, 5499, 2499, 3499}) rows += FormatTotal("a,a", cents);
-  EXPECT_THAT(ReadCsv(kColumns, kHeader + "a,a,29.99\n" + rows + "a,a,29.99\n"), HasRowCount(10));
+  ExpectRefusedTotal("a,a,29.99\n" + rows, "a,Typical,29.99\n", "");
   ExpectRefusedTotal(rows, "a,a,29.99\n", "");
 }
 

@@ -58,3 +58,16 @@ def case_quoted_item_lists(federation: Federation) -> None:
         return HEADER + 3 * f'"Basket\n{items}He said ""ok""",12.37\n' + format_rows(AMOUNTS)
 
     check_files_stored(federation, {"lists": format_file(5)}, {"lists": format_file(3)}, 15)
+
+
+def case_name_with_all_beside_small_sum(federation: Federation) -> None:
+    """`All Risks` is a product, and its number is the sum of the two above by chance."""
+    content = HEADER + "Fire,3\nTheft,4\nAll Risks,7\n" + format_rows(AMOUNTS)
+    check_files_stored(federation, {"risks": content}, {"risks": content.replace("All", "War")}, 15)
+
+
+def case_last_price_equal_to_mean(federation: Federation) -> None:
+    """The last price also occurs in the first row, and is the mean of the others by chance."""
+    prices = [2999, 998, 5000, 1997, 4001, 499, 5499, 2499, 3499]
+    contents, controls = ({"prices": HEADER + format_rows([*prices, last])} for last in (2999, 1997))
+    check_files_stored(federation, contents, controls, 10)

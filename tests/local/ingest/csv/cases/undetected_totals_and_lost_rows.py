@@ -68,3 +68,16 @@ def case_two_quote_pairs_around_few_rows(federation: Federation) -> None:
     """Each pair of stray quotes opens in a value with a comma, and encloses two further rows."""
     quoted_rows = f'"Alder, Inc,1.50\n{format_rows(AMOUNTS[:2])}Birch",2.50\n'
     check_row_count_or_refusal(federation, HEADER + 2 * quoted_rows + ROWS, 20)
+
+
+def case_subtotal_in_ignored_column(federation: Federation) -> None:
+    """Only the column `balance`, which the table lacks, has the sum of the first group."""
+    rows = "".join(f"Town {index},1.{index * 7 % 10}5,{cents}\n" for index, cents in enumerate(AMOUNTS))
+    content = f"name,amount,balance\n{rows}North,1.41,{sum(AMOUNTS)}\n{rows}Elm,1.15,77\n"
+    check_row_count_or_refusal(federation, content, 25)
+
+
+def case_stray_quotes_beside_proper_quotes(federation: Federation) -> None:
+    """A pair of stray quotes merges two rows, and another value of the column has a doubled quote."""
+    content = HEADER + '"Alder,1.50\nBirch",2.50\n"5"" pipe",3.10\n' + ROWS
+    check_row_count_or_refusal(federation, content, 15)
