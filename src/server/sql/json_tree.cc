@@ -1,10 +1,31 @@
 #include "server/sql/json_tree.h"
 
+#include <algorithm>
+
 #include "common/ascii.h"
+#include "server/sql/sql_tokens.h"
 
 namespace tercet {
 
 using nlohmann::json;
+
+namespace {
+
+// Whether `operand` starts with a literal that follows `date(` in `sql`.
+bool IsDateMacroArgument(const json& operand, const std::string& sql) {
+  size_t location = sql.size();
+  for (const json* constant : ListNodes(operand, "expression_class", "BOUND_CONSTANT"))
+    location = std::min(location, constant->value("query_location", sql.size()));
+  if (location == sql.size()) return false;
+  const std::string prefix = sql.substr(0, location);
+  const std::vector<SqlToken> tokens = TokenizeSql(prefix);
+  const auto name = std::find_if(tokens.rbegin(), tokens.rend(), [](const SqlToken& token) {
+    return !token.Matches("(") && !token.Matches("timestamp");
+  });
+  return name != tokens.rbegin() && name != tokens.rend() && name->Matches("date");
+}
+
+}  // namespace
 
 std::vector<const json*> ListNodes(const json& tree, const char* key, const char* value) {
   std::vector<const json*> nodes;
@@ -19,11 +40,12 @@ std::vector<const json*> ListNodes(const json& tree, const char* key, const char
   return nodes;
 }
 
-// An implicit cast has no location, or that of its operand.
+// An implicit cast has no location, or that of its operand. The cast of the macro date() has none either.
 bool IsExplicitCast(const json& cast, const std::string& sql) {
   const auto location = cast.value("query_location", sql.size());
-  if (location >= sql.size() || location == cast.at("child").value("query_location", sql.size()))
-    return false;
+  if (location >= sql.size())
+    return cast.at("return_type").at("id") == "DATE" && IsDateMacroArgument(cast.at("child"), sql);
+  if (location == cast.at("child").value("query_location", sql.size())) return false;
   const std::string text =
       ConvertToLowerCase(sql.substr(location, sql.find_first_of("( ", location) - location));
   return text.starts_with("::") || text == "cast" || text == "try_cast";

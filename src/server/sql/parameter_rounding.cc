@@ -70,18 +70,48 @@ class FractionTracer {
   bool HasRounding() const { return has_rounding_; }
 
  private:
-  void TraceOperator(const json& node) {
-    for (const json& child : node.at("children")) TraceOperator(child);
+  // The bound of TraceExpression for each output of an operator; std::nullopt if its layout is unknown.
+  using ColumnCounts = std::optional<std::vector<size_t>>;
+
+  ColumnCounts TraceOperator(const json& node) {
+    std::vector<ColumnCounts> inputs;
+    for (const json& child : node.at("children")) inputs.push_back(TraceOperator(child));
+    input_counts_ = inputs.size() == 1 ? inputs.front() : std::nullopt;
     std::map<json, size_t> outputs = column_digit_counts_;
+    std::map<std::string, std::vector<size_t>> member_counts;
     for (const auto& [key, member] : node.items()) {
       if (key == "children") continue;
       for (const json* expression : ListOuterExpressions(member)) {
-        const size_t count = TraceExpression(*expression);
+        const size_t count = member_counts[key].emplace_back(TraceExpression(*expression));
         const json& type = GetType(*expression);
         if (HoldsExactFraction(type)) outputs[type] = std::max(outputs[type], count);
       }
     }
     column_digit_counts_ = std::move(outputs);
+    return GetOutputCounts(node, inputs, member_counts["groups"], member_counts["expressions"]);
+  }
+
+  static ColumnCounts GetOutputCounts(const json& node, const std::vector<ColumnCounts>& inputs,
+                                      const ColumnCounts& groups, const ColumnCounts& expressions) {
+    static const std::set<std::string> kRowSelectors = {"LOGICAL_FILTER", "LOGICAL_ORDER_BY", "LOGICAL_LIMIT",
+                                                        "LOGICAL_DISTINCT"};
+    static const std::set<std::string> kPairingJoins = {"INNER", "LEFT", "RIGHT", "FULL", "SINGLE"};
+    const auto concatenate = [](ColumnCounts left, const ColumnCounts& right) -> ColumnCounts {
+      if (!left || !right) return std::nullopt;
+      left->insert(left->end(), right->begin(), right->end());
+      return left;
+    };
+    const std::string type = node.at("type");
+    if (type == "LOGICAL_GET" && node.at("name") == "seq_scan")
+      return std::vector<size_t>(std::max<size_t>(node.at("column_indexes").size(), 1));
+    if (type == "LOGICAL_PROJECTION") return expressions;
+    if (type == "LOGICAL_AGGREGATE_AND_GROUP_BY" && node.at("grouping_functions").empty())
+      return concatenate(groups, expressions);
+    if (type == "LOGICAL_WINDOW") return concatenate(inputs.front(), expressions);
+    if (kRowSelectors.contains(type) && node.value("projection_map", json()).empty()) return inputs.front();
+    if (type == "LOGICAL_CROSS_PRODUCT" || kPairingJoins.contains(node.value("join_type", "")))
+      return concatenate(inputs.at(0), inputs.at(1));
+    return std::nullopt;
   }
 
   // A bound on the fraction digits that `expression` has because of the constants; 0 if it reads none.
@@ -91,7 +121,11 @@ class FractionTracer {
     if (kind == "BOUND_CONSTANT")
       return constants_.contains(&expression) ? std::min(digit_count_, FindScale(type).value_or(SIZE_MAX))
                                               : 0;
-    if (kind == "BOUND_REF") return column_digit_counts_[type];
+    if (kind == "BOUND_REF") {
+      const size_t index = expression.at("index");
+      const bool is_known = input_counts_ && index < input_counts_->size();
+      return std::min(column_digit_counts_[type], is_known ? (*input_counts_)[index] : SIZE_MAX);
+    }
     size_t count = 0;
     size_t product_count = 0;
     for (const json& member : expression) {
@@ -127,7 +161,9 @@ class FractionTracer {
   const std::string& sql_;
   const Constants constants_;
   const size_t digit_count_;
-  // By type: a reference counts as any value of its type that an earlier operator computes.
+  ColumnCounts input_counts_;  // of the only input of the current operator
+  // By type. Without input_counts_, a reference counts as any value of its type that an earlier operator
+  // computes.
   std::map<json, size_t> column_digit_counts_;
   bool has_rounding_ = false;
 };
