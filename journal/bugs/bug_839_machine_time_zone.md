@@ -3,6 +3,6 @@
 - **Found by** an independent test of the clients, by a model.
 - **Symptom.** In Berlin, `business_date >= $1::TIMESTAMPTZ` with midnight in UTC dropped that date from an answer table.
 - **Cause.** DuckDB takes the machine's time zone, and only the importer refuses types with one.
-- **Fix.** Queries on answer tables pass the importer since the fix of bug 638. The database of local statements sets `TimeZone` to UTC.
+- **Fix.** The databases of local statements and of answer tables set `TimeZone` to UTC.
 - **Test.** `machine_time_zone.coordinator_west_of_utc`.
-- **Cost.** A query on answer tables must cast to `TIMESTAMP` instead.
+- **Cost.** None.

@@ -253,6 +253,11 @@ class WindowCallPrinter {
     // DuckDB 1.5.1 subtracts the frame's bounds, also if it starts after its end.
     if (call.function == Function::kCountStar && frame.start && frame.end && *frame.start > *frame.end)
       return "0";
+    // With FILTER, DuckDB counts the rows of each frame anew, which takes quadratic time.
+    if (call.function == Function::kCountStar && call.filter) {
+      const ExpressionPtr value = MakeCase({call.filter, MakeBoolean(true), MakeConstant({}, kBooleanType)});
+      return PrintWindowCall({{.function = Function::kCount, .arguments = {value}}, frame});
+    }
     if (IsWideSum(call)) return PrintWideWindowSum(call, frame);
     const std::string clause = PrintClause(partitions_, window_.order, frame);
     const bool covers_partition = !frame.excludes_current_row &&

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
+
 #include "compiler/import/importer.h"
 #include "compiler/import/statement_check.h"
 #include "compiler/passes/normalize/unify_repeated_subplans.h"
@@ -9,6 +11,8 @@
 #include "plan/canonical_plan.h"
 #include "plan/sql_printer.h"
 #include "server/postgres/answer_tables/answer_table.h"
+#include "server/postgres/answer_tables/direct_evaluation.h"
+#include "server/postgres/answer_tables/join_conditions.h"
 #include "server/postgres/error.h"
 #include "server/sql/sql_tokens.h"
 
@@ -18,11 +22,43 @@ namespace {
 // Exceeds the rows of a table, and the bytes of a string, that one query can load.
 constexpr uint64_t kSizeBound = uint64_t{1} << 31;
 
-std::string FormatTableName(const std::string& report_name) {
-  return fmt::format("{}.{}", kAnswerSchema, QuoteIdentifier(report_name));
+std::string FormatOrdinalTableName(const std::string& report_name) {
+  return fmt::format("{}.{}", kOrdinalSchema, QuoteIdentifier(report_name));
 }
 
-// Private tables of one owner, of whose rows the compiler assumes nothing but the types.
+AnswerSchema AddOrdinalColumns(AnswerSchema schema) {
+  for (auto& [name, columns] : schema) {
+    columns.column_names.emplace_back(kOrdinalColumn);
+    columns.column_types.push_back(kBigintType);
+  }
+  return schema;
+}
+
+std::string FormatTableDefinitions(std::string_view schema_name, const AnswerSchema& schema) {
+  std::string sql = fmt::format("CREATE SCHEMA {};", schema_name);
+  for (const auto& [name, columns] : schema) {
+    std::vector<std::string> definitions = columns.column_names;
+    for (size_t index = 0; index < definitions.size(); ++index)
+      definitions[index] = QuoteIdentifier(definitions[index]) + " " + columns.column_types[index].name;
+    sql += fmt::format("CREATE TABLE {}.{} ({});", schema_name, QuoteIdentifier(name),
+                       fmt::join(definitions, ", "));
+  }
+  return sql;
+}
+
+// Defines each answer table as an ordered subquery, whose order the importer keeps wherever a result depends
+// on it.
+std::string FormatOrderedViews(const AnswerSchema& ordinal_schema) {
+  std::string sql = FormatTableDefinitions(kOrdinalSchema, ordinal_schema) +
+                    fmt::format("CREATE SCHEMA {};", kAnswerSchema);
+  for (const auto& [name, columns] : ordinal_schema) {
+    sql += fmt::format("CREATE VIEW {0}.{1} AS SELECT * EXCLUDE ({2}) FROM {3} ORDER BY {2};", kAnswerSchema,
+                       QuoteIdentifier(name), kOrdinalColumn, FormatOrdinalTableName(name));
+  }
+  return sql;
+}
+
+// Private tables of one owner. The compiler assumes only the types, and that the last column is unique.
 Catalog MakeAnswerCatalog(const AnswerSchema& schema) {
   const std::string owner = "recipient";
   Catalog catalog;
@@ -35,6 +71,7 @@ Catalog MakeAnswerCatalog(const AnswerSchema& schema) {
       table.columns.push_back({columns.column_names[index], columns.column_types[index]});
       manifest.columns.push_back({.max_length = kSizeBound});
     }
+    table.unique_keys = {{table.columns.size() - 1}};
   }
   return catalog;
 }
@@ -56,6 +93,35 @@ auto ReportRefusalAsUnsupported(const Function& function) {
   } catch (const UserError& error) {
     throw PostgresError(sqlstate::kFeatureNotSupported, error.what());
   }
+}
+
+CompiledAnswerQuery ImportAnswerQuery(PublicDatabase& database, const Catalog& catalog,
+                                      const std::string& sql) {
+  ReportRefusalAsUnsupported([&] { return importer::CheckStatement(database, sql); });
+  const BoundQuery bound = BindQuery(database, catalog.federation, sql);
+  PlanAnalyzer analyzer(catalog, database);
+  const PlanPtr plan = ReportRefusalAsUnsupported(
+      [&] { return ApplyDefiningPasses(ImportUnruledQuery(database, catalog, bound).root, analyzer); });
+  CompiledAnswerQuery compiled{
+      .columns = {bound.column_names, bound.column_types},
+      .sql = PrintPlan(MoveComparisonsIntoJoins(plan), {.get_table_source = FormatOrdinalTableName}),
+      .guarded_sql = PrintPlan(plan, {.get_table_source = FormatOrdinalTableName})};
+  if (compiled.guarded_sql == compiled.sql) compiled.guarded_sql.clear();
+  return compiled;
+}
+
+CompiledAnswerQuery MakeDirectQuery(PublicDatabase& database, const std::string& sql) {
+  CompiledAnswerQuery compiled{.sql = fmt::format("FROM query({})", QuoteString(sql)), .is_direct = true};
+  for (auto& [name, type_name] : database.DescribeColumns(sql)) {
+    compiled.columns.column_names.push_back(std::move(name));
+    compiled.columns.column_types.push_back(ParseType(type_name));
+  }
+  return compiled;
+}
+
+bool HasRecursiveCte(const std::string& sql) {
+  return std::ranges::any_of(TokenizeSql(sql),
+                             [](const SqlToken& token) { return token.Matches("recursive"); });
 }
 
 }  // namespace
@@ -87,26 +153,21 @@ std::string FormatTimeMacros(int64_t unix_time) {
 }
 
 std::string FormatAnswerDefinitions(const AnswerSchema& schema, int64_t unix_time) {
-  std::string sql = fmt::format("{} CREATE SCHEMA {};", FormatTimeMacros(unix_time), kAnswerSchema);
-  for (const auto& [name, columns] : schema) {
-    std::vector<std::string> definitions = columns.column_names;
-    for (size_t index = 0; index < definitions.size(); ++index)
-      definitions[index] = QuoteIdentifier(definitions[index]) + " " + columns.column_types[index].name;
-    sql += fmt::format("CREATE TABLE {} ({});", FormatTableName(name), fmt::join(definitions, ", "));
-  }
-  return sql;
+  return FormatTimeMacros(unix_time) + FormatTableDefinitions(kAnswerSchema, schema);
 }
 
 CompiledAnswerQuery CompileAnswerQuery(const AnswerSchema& schema, const std::string& sql,
                                        int64_t unix_time) {
-  const Catalog catalog = MakeAnswerCatalog(schema);
-  PublicDatabase database(FormatAnswerDefinitions(schema, unix_time));
-  ReportRefusalAsUnsupported([&] { return importer::CheckStatement(database, sql); });
-  const BoundQuery bound = BindQuery(database, catalog.federation, sql);
-  PlanAnalyzer analyzer(catalog, database);
-  const PlanPtr plan = ReportRefusalAsUnsupported(
-      [&] { return ApplyDefiningPasses(ImportUnruledQuery(database, catalog, bound).root, analyzer); });
-  return {{bound.column_names, bound.column_types}, PrintPlan(plan, {.get_table_source = FormatTableName})};
+  const AnswerSchema ordinal_schema = AddOrdinalColumns(schema);
+  PublicDatabase database(FormatTimeMacros(unix_time) + FormatOrderedViews(ordinal_schema));
+  // The importer unrolls a recursion, and so limits its steps.
+  if (HasRecursiveCte(sql) && CanEvaluateDirectly(database, sql)) return MakeDirectQuery(database, sql);
+  try {
+    return ImportAnswerQuery(database, MakeAnswerCatalog(ordinal_schema), sql);
+  } catch (const PostgresError& error) {
+    if (error.GetCode() != sqlstate::kFeatureNotSupported || !CanEvaluateDirectly(database, sql)) throw;
+    return MakeDirectQuery(database, sql);
+  }
 }
 
 }  // namespace tercet::postgres

@@ -20,6 +20,9 @@ using AnswerSchema = std::map<std::string, RowSet>;
 struct CompiledAnswerQuery {
   RowSet columns;   // of the result
   std::string sql;  // reads the tables of CreateAnswerTable
+  // If not empty, replaces `sql` after an error in the data (join_conditions.h).
+  std::string guarded_sql;
+  bool is_direct = false;  // `sql` has the user's text (direct_evaluation.h)
 };
 
 AnswerSchema MakeAnswerSchema(const std::vector<ReleasedReport>& reports);
@@ -31,7 +34,7 @@ std::string FormatTimeMacros(int64_t unix_time);
 // Those, and the statements that create the tables of `schema` without rows.
 std::string FormatAnswerDefinitions(const AnswerSchema& schema, int64_t unix_time);
 
-// `sql` has no time keywords. Throws UserError if a report could not have this statement.
+// `sql` has no time keywords. Throws UserError if the importer refuses it and CanEvaluateDirectly is false.
 CompiledAnswerQuery CompileAnswerQuery(const AnswerSchema& schema, const std::string& sql, int64_t unix_time);
 
 }  // namespace tercet::postgres

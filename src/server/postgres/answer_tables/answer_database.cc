@@ -50,9 +50,26 @@ AnswerQuery DecodeQuery(const json& request) {
   return query;
 }
 
-DuckDbConnection CreateDatabase() {
-  return DuckDbConnection(
-      DuckDbDatabase({.memory_limit_bytes = kMemoryLimitBytes, .optimizers = ListAllowedOptimizers()}));
+DuckDbConnection CreateDatabase(int64_t unix_time, bool uses_top_n = true) {
+  std::vector<std::string> optimizers = ListAllowedOptimizers();
+  if (!uses_top_n) std::erase(optimizers, "top_n");
+  DuckDbConnection connection(
+      DuckDbDatabase({.memory_limit_bytes = kMemoryLimitBytes, .optimizers = optimizers}));
+  connection.Execute(FormatTimeMacros(unix_time) +
+                     "SET GLOBAL TimeZone = 'UTC'; SET lock_configuration = true");
+  return connection;
+}
+
+RowSet EvaluateQuery(DuckDbConnection& connection, const CompiledAnswerQuery& compiled, size_t row_limit) {
+  const auto query_rows = [&](const std::string& sql) {
+    return connection.QueryRows(fmt::format("FROM ({}) LIMIT {}", sql, row_limit));
+  };
+  try {
+    return query_rows(compiled.sql);
+  } catch (const DuckDbError& error) {
+    if (error.GetKind() != DuckDbErrorKind::kData || compiled.guarded_sql.empty()) throw;
+    return query_rows(compiled.guarded_sql);
+  }
 }
 
 // `connection` has only DuckDB's own views.
@@ -98,9 +115,8 @@ json ListRequestedNames(const json& sql) {
 
 json PlanRequestedQuery(const json& request) {
   const AnswerQuery query = DecodeQuery(request);
-  DuckDbConnection connection = CreateDatabase();
+  DuckDbConnection connection = CreateDatabase(query.unix_time);
   AnswerQueryPlan plan{.columns = CheckAndCompileQuery(connection, query).columns};
-  connection.Execute(FormatTimeMacros(query.unix_time));
   const std::vector<AnswerScan> scans = ListAnswerScans(ParseSelect(connection, query.sql));
   for (const ReleasedReport& report : query.reports)
     plan.answer_indexes.push_back(SelectAnswers(connection, report, scans));
@@ -109,12 +125,14 @@ json PlanRequestedQuery(const json& request) {
 
 json RunRequestedQuery(const json& request) {
   const AnswerQuery query = DecodeQuery(request.at("query"));
-  DuckDbConnection connection = CreateDatabase();
+  DuckDbConnection connection = CreateDatabase(query.unix_time);
   const CompiledAnswerQuery compiled = CheckAndCompileQuery(connection, query);
+  // The top-N operator of DuckDB 1.5.1 can skip rows, which only the printer's form of a sort prevents.
+  if (compiled.is_direct) connection = CreateDatabase(query.unix_time, /*uses_top_n=*/false);
   for (size_t index = 0; index < query.reports.size(); ++index)
     CreateAnswerTable(connection, query.reports[index], request.at("answers").at(index));
   const size_t max_row_count = kMaxResultValueCount / compiled.columns.column_names.size();
-  RowSet rows = connection.QueryRows(fmt::format("FROM ({}) LIMIT {}", compiled.sql, max_row_count + 1));
+  RowSet rows = EvaluateQuery(connection, compiled, max_row_count + 1);
   rows.column_names = compiled.columns.column_names;
   size_t byte_count = 0;
   for (const SqlRow& row : rows.rows) {

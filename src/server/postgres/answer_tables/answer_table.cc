@@ -115,10 +115,16 @@ class TableBuilder {
       expressions.push_back(FormatLookup(column.get_value, "VARCHAR"));
     std::vector<std::string> names = MakeTableColumns(report_).column_names;
     for (std::string& name : names) name = QuoteIdentifier(name);
-    connection_.Execute(
-        fmt::format("CREATE SCHEMA IF NOT EXISTS {0}; CREATE VIEW {0}.{1} ({2}) AS SELECT {3} FROM main.{4}",
-                    kAnswerSchema, QuoteIdentifier(report_.name), fmt::join(names, ", "),
-                    fmt::join(expressions, ", "), storage_name_));
+    const auto create_view = [&](std::string_view schema) {
+      connection_.Execute(fmt::format(
+          "CREATE SCHEMA IF NOT EXISTS {0}; CREATE VIEW {0}.{1} ({2}) AS SELECT {3} FROM main.{4}", schema,
+          QuoteIdentifier(report_.name), fmt::join(names, ", "), fmt::join(expressions, ", "),
+          storage_name_));
+    };
+    create_view(kAnswerSchema);
+    names.emplace_back(kOrdinalColumn);
+    expressions.emplace_back("rowid");
+    create_view(kOrdinalSchema);
   }
 
  private:

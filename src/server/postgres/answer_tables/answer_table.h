@@ -13,6 +13,9 @@ namespace tercet::postgres {
 
 inline constexpr std::string_view kAnswerSchema = "answers";
 inline constexpr std::string_view kBusinessDateColumn = "business_date";
+// Has each table with one more column, which ascends with the answer's index and then tercet_row_number.
+inline constexpr std::string_view kOrdinalSchema = "tercet_ordinals";
+inline constexpr std::string_view kOrdinalColumn = "tercet_ordinal";
 
 // By index in ReleasedReport::answers.
 using LoadedAnswers = std::map<size_t, PackedRows>;
@@ -20,8 +23,8 @@ using LoadedAnswers = std::map<size_t, PackedRows>;
 // kBusinessDateColumn, the report's columns, then those that describe each row's answer.
 RowSet MakeTableColumns(const ReleasedReport& report);
 
-// Creates the table with the rows of `answers`. A column of an earlier answer whose values do not have the
-// table's type raises an error when a statement reads it. Throws DuckDbError.
+// Creates the table, in both schemas, with the rows of `answers`. A column of an earlier answer whose values
+// do not have the table's type raises an error when a statement reads it. Throws DuckDbError.
 void CreateAnswerTable(DuckDbConnection& connection, const ReleasedReport& report,
                        const LoadedAnswers& answers);
 

@@ -2,13 +2,12 @@
 
 from datetime import date
 
-from changing_answer_tables import check_error
-from clients import check_sql, execute_sql, open_connection
+from clients import check_sql, open_connection
 from support import Federation, check_success
 
 
 def case_coordinator_west_of_utc(federation: Federation) -> None:
-    """A local statement converts in UTC. One on an answer table refuses a time zone, as a report does."""
+    """A local statement and one on an answer table convert in UTC."""
     tables = '[tables.t]\nowners = ["b"]\n'
     federation.start_nodes("CREATE TABLE t (id BIGINT);", tables, command_prefix=["env", "TZ=America/Lima"])
     federation.approve_query(
@@ -20,4 +19,4 @@ def case_coordinator_west_of_utc(federation: Federation) -> None:
     with open_connection(federation) as connection:
         check_sql(connection, f"SELECT {midnight}::DATE", None, [(date(2027, 1, 8),)])
         sql = f"SELECT count(*) FROM answers.report WHERE business_date <= {midnight}"
-        check_error(execute_sql(connection, sql), "0A000")
+        check_sql(connection, sql, None, [(1,)])

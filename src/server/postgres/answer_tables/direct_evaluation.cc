@@ -1,0 +1,127 @@
+#include "server/postgres/answer_tables/direct_evaluation.h"
+
+#include <algorithm>
+#include <array>
+#include <set>
+
+#include "common/ascii.h"
+#include "plan/function.h"
+#include "server/sql/json_tree.h"
+
+namespace tercet::postgres {
+namespace {
+
+using nlohmann::json;
+
+bool HasNode(const json& tree, const char* key, const char* value) {
+  return !ListNodes(tree, key, value).empty();
+}
+
+bool IsAllowedCall(const json* call) {
+  // Besides the functions of reports: DuckDB's macros over them, and the statement's time.
+  static const std::set<std::string> kOtherNames = {
+      "array_to_string", "date",  "date_add", "generate_subscripts", "now", "nullif", "round_even",
+      "split_part",      "today", "unnest",   "weighted_avg"};
+  // Reports correct comparisons of row values, and fail on text with part of a character.
+  static const std::set<std::string> kCorrectedNames = {"row", "format", "printf"};
+  using enum FunctionKind;
+  const std::string name = ConvertToLowerCase(call->value("function_name", ""));
+  const std::string qualifier = call->value("catalog", "") + call->value("schema", "");
+  return (qualifier.empty() || qualifier == "main") && !kCorrectedNames.contains(name) &&
+         (kOtherNames.contains(name) ||
+          std::ranges::any_of(std::array{kScalar, kAggregate, kWindow},
+                              [&](FunctionKind kind) { return FindFunction(kind, name).has_value(); }));
+}
+
+bool HasExplicitKeysOrNoHaving(const json* select) {
+  return select->at("aggregate_handling") != "FORCE_AGGREGATES" || select->at("having").is_null();
+}
+
+bool IsAllowedSyntax(const json& tree) {
+  // The call of a table function is a node of class FUNCTION too.
+  return !HasNode(tree, "type", "SHOW_REF") && !HasNode(tree, "type", "VALUE_PARAMETER") &&
+         std::ranges::all_of(ListNodes(tree, "class", "FUNCTION"), IsAllowedCall) &&
+         std::ranges::all_of(ListNodes(tree, "class", "WINDOW"), IsAllowedCall) &&
+         std::ranges::all_of(ListNodes(tree, "type", "SELECT_NODE"), HasExplicitKeysOrNoHaving);
+}
+
+bool IsAllowedAggregate(const json* call) {
+  static const std::set<std::string> kAllowedNames = {
+      "count_star", "count",  "count_if",   "min",     "max",     "any_value", "first",
+      "last",       "list",   "string_agg", "arg_min", "arg_max", "bool_and",  "bool_or",
+      "bit_and",    "bit_or", "bit_xor",    "median",  "mode"};
+  const auto function = FindFunction(FunctionKind::kAggregate, call->at("name").get<std::string>());
+  if (function == Function::kSum || function == Function::kAvg)
+    return !HasNode(call->at("arguments"), "id", "DOUBLE");
+  return function && std::ranges::any_of(kAllowedNames, [&](const std::string& name) {
+           return FindFunction(FunctionKind::kAggregate, name) == function;
+         });
+}
+
+// `input` is the operator whose rows `call` reads.
+bool IsAllowedWindowCall(const json& call, const json& input) {
+  // DuckDB 1.5.1 streams such a window, and then repeats rows of a UNION ALL.
+  if (call.at("partitions").empty() && HasNode(input, "type", "LOGICAL_UNION")) return false;
+  if (call.at("type") != "WINDOW_AGGREGATE") return true;
+  const bool can_start_after_end = call.at("start").get<std::string>().starts_with("EXPR_FOLLOWING") ||
+                                   call.at("end").get<std::string>().starts_with("EXPR_PRECEDING");
+  return IsAllowedAggregate(&call) && !(call.at("children").empty() && can_start_after_end);
+}
+
+bool IsAllowedOperator(const json& node, const json& plan) {
+  static const std::set<std::string> kPlainTypes = {"LOGICAL_GET",
+                                                    "LOGICAL_DUMMY_SCAN",
+                                                    "LOGICAL_EXPRESSION_GET",
+                                                    "LOGICAL_UNNEST",
+                                                    "LOGICAL_PROJECTION",
+                                                    "LOGICAL_FILTER",
+                                                    "LOGICAL_DISTINCT",
+                                                    "LOGICAL_ORDER_BY",
+                                                    "LOGICAL_LIMIT",
+                                                    "LOGICAL_SAMPLE",
+                                                    "LOGICAL_UNION",
+                                                    "LOGICAL_INTERSECT",
+                                                    "LOGICAL_EXCEPT",
+                                                    "LOGICAL_MATERIALIZED_CTE",
+                                                    "LOGICAL_RECURSIVE_CTE",
+                                                    "LOGICAL_CTE_REF",
+                                                    "LOGICAL_CROSS_PRODUCT",
+                                                    "LOGICAL_COMPARISON_JOIN",
+                                                    "LOGICAL_ANY_JOIN",
+                                                    "LOGICAL_POSITIONAL_JOIN",
+                                                    "LOGICAL_DELIM_GET"};
+  const json& children = node.at("children");
+  if (!std::ranges::all_of(children, [&](const json& child) { return IsAllowedOperator(child, plan); }))
+    return false;
+  const std::string type = node.at("type");
+  if (type == "LOGICAL_AGGREGATE_AND_GROUP_BY") return node.at("grouping_sets").size() <= 1;
+  if (type == "LOGICAL_DELIM_JOIN") return !HasNode(children.at(1), "type", "LOGICAL_AGGREGATE_AND_GROUP_BY");
+  if (type != "LOGICAL_WINDOW") return kPlainTypes.contains(type);
+  const json& input = HasNode(children, "type", "LOGICAL_CTE_REF") ? plan : children;
+  return std::ranges::all_of(node.at("expressions"),
+                             [&](const json& call) { return IsAllowedWindowCall(call, input); });
+}
+
+bool IsAllowedPlan(const json& plan) {
+  return IsAllowedOperator(plan, plan) && !HasNode(plan, "id", "UHUGEINT") &&
+         std::ranges::all_of(ListNodes(plan, "expression_class", "BOUND_AGGREGATE"), IsAllowedAggregate);
+}
+
+// The only element of `key` in the serializer's `output`, or null.
+json ParseSingleStatement(const std::string& output, const char* key) {
+  json document = json::parse(output, nullptr, /*allow_exceptions=*/false);
+  return document.contains(key) && document.at(key).size() == 1 ? std::move(document.at(key).at(0)) : json();
+}
+
+}  // namespace
+
+bool CanEvaluateDirectly(PublicDatabase& database, const std::string& sql) {
+  // In a regular expression, \C matches part of a character.
+  if (sql.find("\\C") != std::string::npos) return false;
+  const json tree = ParseSingleStatement(database.SerializeSyntaxTree(sql), "statements");
+  if (tree.is_null() || !IsAllowedSyntax(tree)) return false;
+  const json plan = ParseSingleStatement(database.SerializePlan(sql), "plans");
+  return !plan.is_null() && IsAllowedPlan(plan);
+}
+
+}  // namespace tercet::postgres

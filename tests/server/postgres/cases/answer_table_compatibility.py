@@ -1,0 +1,117 @@
+"""Statements on answer tables that release 0.3.0 answers keep their answers."""
+
+from datetime import datetime
+
+from changing_answer_tables import DATES, check_error, open_report, run_report, start_loans
+from clients import check_sql, execute_sql, open_connection
+from support import Federation, check_condition, check_success
+
+
+def case_row_order(federation: Federation) -> None:
+    """Calls without ORDER BY read the rows by business date, and then in the order of the report."""
+    report_sql = "SELECT id, id % 2 AS parity, 0.1::DOUBLE AS share FROM loans WHERE id < 4 ORDER BY id DESC"
+    statements = {
+        "SELECT first(id), last(id), any_value(id), sum(share) FROM {}": [(3, 0, 3, 0.8)],
+        "SELECT string_agg(id, ''), array_agg(id)::VARCHAR FROM {} WHERE id > 1": [("3232", "[3, 2, 3, 2]")],
+        "SELECT parity, string_agg(id, '') FROM {} GROUP BY 1 ORDER BY 1": [(0, "2020"), (1, "3131")],
+        "SELECT first(day(business_date)), last(day(business_date)) FROM {}": [(1, 2)],
+        "SELECT id, row_number() OVER (), lag(id) OVER () FROM {} LIMIT 2": [(3, 1, None), (2, 2, 3)],
+        "SELECT id FROM {} QUALIFY row_number() OVER (PARTITION BY business_date) = 1": [(3,), (3,)],
+        "SELECT DISTINCT ON (parity) id FROM {} ORDER BY parity": [(2,), (3,)],
+        "SELECT id FROM {} LIMIT 2 OFFSET 3": [(0,), (3,)],
+        "WITH c AS (SELECT id FROM {}) SELECT (SELECT string_agg(id, '') FROM c)": [("32103210",)],
+    }
+    with open_report(federation, report_sql) as connection:
+        run_report(federation, report_sql, DATES[1])
+        for sql, expected_rows in statements.items():
+            check_sql(connection, sql.format("answers.report"), None, expected_rows)
+
+
+def case_large_joins(federation: Federation) -> None:
+    """Joins of 270,000 rows stay within the limit on CPU time, which comparing all pairs would exceed."""
+    start_loans(federation)
+    federation.approve_query(federation.write_file("report.sql", "SELECT id FROM loans"), ["b"])
+    for index, business_date in enumerate(DATES[:3]):
+        select = f"""SELECT range::INTEGER AS id, 1 AS amount, DATE '2027-01-01' AS due, 'x' AS name
+                     FROM range({90_000 * index}, {90_000 * (index + 1)})"""
+        federation.load_table("b", "loans", select, "--as-of", business_date)
+        check_success(federation.run_command("run", "report.sql", "--as-of", business_date, "-o", "o"), "run")
+    with open_connection(federation) as connection:
+        for join in (
+            ", {0} b WHERE a.id = b.id + 1",
+            ", {0} b, {0} c WHERE a.id = b.id + 1 AND c.id + 1 = a.id AND a.id IN (SELECT id FROM {0})",
+            "ASOF JOIN {0} b ON a.id > b.id",
+        ):
+            sql = "SELECT count(*) FROM answers.report a " + join.format("answers.report")
+            check_sql(connection, sql, None, [(269_999,)])
+
+
+def case_condition_fails_only_on_joined_rows(federation: Federation) -> None:
+    """A conjunct of WHERE does not fail on a row that the join removes, but fails on any other."""
+    sql = (
+        "SELECT count(*) FROM answers.report JOIN (VALUES (1), ({})) v(id) USING (id) WHERE code::INTEGER > 0"
+    )
+    with open_report(federation, "SELECT id, if(id = 7, 'x', id::VARCHAR) AS code FROM loans") as connection:
+        check_sql(connection, sql.format(2), None, [(2,)])
+        check_error(execute_sql(connection, sql.format(7)), "22")
+
+
+def case_forms_that_reports_refuse(federation: Federation) -> None:
+    """They are answered unless the statement also has a form that a report corrects."""
+    statements = {
+        "SELECT count(*) FROM {} WHERE business_date >= '2027-01-01T01:00:00+01:00'::timestamptz": 10,
+        "SELECT count(*) FROM {} WHERE business_date >= timestamp with time zone '2027-01-01 00:00:01Z'": 0,
+        "SELECT count(*) FROM {} WHERE localtimestamp IS NOT NULL AND age(due) IS NOT NULL": 10,
+        """WITH RECURSIVE d(x) AS (SELECT min(business_date) FROM {}
+           UNION ALL SELECT x + 1 FROM d WHERE x < DATE '2027-03-01') SELECT count(*) FROM d""": 60,
+        """SELECT count(*)
+           FROM (SELECT unnest(generate_series(min(due), max(due), INTERVAL 1 DAY)) FROM {})""": 10,
+        "SELECT array_to_string(array_agg(id ORDER BY id DESC), ',') FROM {} WHERE id < 3": "2,1,0",
+        "SELECT sum(amount) FROM {} WHERE 'Ltd' = ANY(string_split(name, ' '))": 380,
+        'SELECT id FROM {} ORDER BY name COLLATE "C" DESC LIMIT 1': 7,
+        "SELECT count(*) FROM (FROM {} LIMIT (SELECT 3))": 3,
+        "SELECT max(lpad('', id, 'x')) FROM {}": "x" * 9,
+        "SELECT floor(cbrt(3375 + min(id))) FROM {} WHERE name COLLATE \"C\" > ''": 15,
+    }
+    corrected_statements = [
+        "SELECT sum(id * 0.1::DOUBLE) FROM {}",
+        "SELECT stddev(id) FROM {}",
+        "SELECT month(due), count(*) FROM {} GROUP BY ALL HAVING month(due) = 1",
+        "SELECT id, count(*) FROM {} GROUP BY ROLLUP (id)",
+        "SELECT (id, 1) < ANY (SELECT 1.5, 2) FROM {}",
+        "SELECT count(*) OVER (ORDER BY id ROWS BETWEEN 3 FOLLOWING AND 1 FOLLOWING) FROM {}",
+        "SELECT (SELECT DISTINCT max(x) FROM range(3) r(x) WHERE x > id) FROM {}",
+        "SELECT x FROM {} ASOF JOIN range(3) r(x) ON id > x",
+    ]
+    with open_report(federation, "SELECT * FROM loans") as connection:
+        for sql, value in statements.items():
+            check_sql(connection, sql.format("answers.report"), None, [(value,)])
+        for sql in corrected_statements:
+            table = "(FROM answers.report WHERE name COLLATE \"C\" > '')"
+            check_error(execute_sql(connection, sql.format(table)), "0A000")
+
+
+def case_date_function_of_parameter(federation: Federation) -> None:
+    """`date($1)` drops a time of day on purpose, as `$1::DATE` does."""
+    with open_report(federation, "SELECT id, due FROM loans") as connection:
+        time = datetime(2027, 1, 1, 3, 4)
+        for value_sql in ("%s::DATE", "date(%s)"):
+            sql = f"SELECT count(*) FROM answers.report WHERE business_date = {value_sql}"
+            check_sql(connection, sql, [time], [(10,)])
+        sql = "SELECT lag(date(due), 1, %s) OVER (ORDER BY id) FROM answers.report"
+        check_error(execute_sql(connection, sql, [time]), "42P18")
+
+
+def case_moving_average_of_doubles(federation: Federation) -> None:
+    """`avg` of a DOUBLE can have a RANGE offset."""
+    sql = "SELECT DISTINCT avg(share) OVER (ORDER BY due RANGE INTERVAL 7 DAYS PRECEDING) FROM answers.report"
+    with open_report(federation, "SELECT due, 0.5::DOUBLE AS share FROM loans") as connection:
+        check_sql(connection, sql, None, [(0.5,)])
+
+
+def case_moments_of_many_columns(federation: Federation) -> None:
+    """The means and deviations of 120 DOUBLE columns of 10 rows stay within the memory limit."""
+    columns = ", ".join(f"id * 0.37::DOUBLE * {index + 1} AS c{index}" for index in range(120))
+    with open_report(federation, f"SELECT {columns} FROM loans") as connection:
+        rows = execute_sql(connection, "SELECT avg(COLUMNS('^c')), stddev(COLUMNS('^c')) FROM answers.report")
+    check_condition(isinstance(rows, list) and len(rows[0]) == 240, "one row of 240 values", rows)
