@@ -94,7 +94,8 @@ CsvFeature ClassifyLines(const CsvColumns& columns, const CsvHeader& header, con
   const size_t min_row_count = has_words || has_doubled_quote        ? 50
                                : columns.GetLayout().field_count > 1 ? 3
                                                                      : 10;
-  const bool is_table = lines.has_exact_ends && lines.exact_row_count >= min_row_count &&
+  const bool is_table = lines.has_exact_ends && !is_spreadsheet_cell &&
+                        lines.exact_row_count >= min_row_count &&
                         2 * lines.exact_row_count >= lines.line_count;
   return is_table || lines.typed_row_count > kMaxAddressLineCount ? kQuotedRows : kFewQuotedRows;
 }

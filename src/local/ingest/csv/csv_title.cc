@@ -3,7 +3,6 @@
 #include <fnmatch.h>
 
 #include <algorithm>
-#include <cctype>
 #include <optional>
 #include <set>
 #include <utility>
@@ -29,14 +28,15 @@ size_t CountFilledFields(const CsvRecord& record) {
   return record.fields.size() - std::ranges::count_if(record.fields, IsBlankField);
 }
 
+bool HasDigit(std::string_view text) { return text.find_first_of("0123456789") != std::string_view::npos; }
+
 // Whether `text` is the first value of a comment or of a property. It ends at any separator, so that a
 // decimal comma after a key does not count as one.
 bool IsTitleKey(std::string_view text) {
   text = TrimSpaces(text.substr(0, text.find_first_of(",;\t|")));
-  const size_t comment_offset = text.find_first_not_of("# ");
+  // `#A7` and `# 4711` are identifiers.
   const bool is_comment =
-      text.starts_with('#') && comment_offset != std::string_view::npos &&
-      std::isdigit(static_cast<unsigned char>(text[comment_offset])) == 0;  // unlike #4711
+      text.starts_with('#') && !HasDigit(text.starts_with("# ") ? text.substr(0, 3) : text);
   if (is_comment || text.ends_with(':') || text.find(": ") != std::string_view::npos) return true;
   const std::string name = NormalizeName(text);
   for (std::string_view rest = name; !rest.empty();) {
@@ -49,8 +49,7 @@ bool IsTitleKey(std::string_view text) {
 }
 
 bool IsNumberOrDate(std::string_view text) {
-  return text.find_first_not_of("0123456789.,-/") == std::string_view::npos &&
-         text.find_first_of("0123456789") != std::string_view::npos;
+  return text.find_first_not_of("0123456789.,-/") == std::string_view::npos && HasDigit(text);
 }
 
 // Whether the only comma of `line` is that of a date, as in `As of December 31, 2026`.
@@ -126,7 +125,8 @@ class TitleChecker {
       if (value_count == 1 && !has_unknown_key && (!first_index || separator == layout_.dialect.separator))
         continue;
       const std::string_view key = std::ranges::find_if_not(record.fields, IsBlankField)->text;
-      const bool is_unknown = !IsTitleKey(key);
+      // Below a possible header, `Loan: 4711` is a row's identifier.
+      const bool is_unknown = !IsTitleKey(key) || (has_unknown_key && HasDigit(key) && !key.ends_with(':'));
       if (!keys.emplace(key).second || (is_unknown && has_unknown_key)) return *first_index;
       has_unknown_key = is_unknown;
       first_index = first_index.value_or(index);

@@ -77,6 +77,10 @@ TEST(CsvLostRowsTest, StoresNotesAndAddressesBesideOtherValuesOfSeveralLines) {
       ReadCsv("id VARCHAR, address VARCHAR, country VARCHAR",
               "id,address,country\nC1,\"6 High St\nLeeds\",UK\nC2,\"5 Via Roma, Apt 4\nRome, 00184\",IT\n"),
       "C1|6 High St\nLeeds|UK\nC2|5 Via Roma, Apt 4\nRome, 00184|IT\n");
+  const std::string cell = "Paid 1,200\nAnn,Bob,Cy\nAnn,Bob,Di\nAnn,Bob,Ed";
+  EXPECT_EQ(ReadCsv("id VARCHAR, note VARCHAR, code VARCHAR",
+                    "id,note,code\r\n1,\"" + cell + "\nAnn,Bob\",A\r\n2,\"a\nb\",B\r\n"),
+            "1|" + cell + "\nAnn,Bob|A\n2|a\nb|B\n");
 }
 
 TEST(CsvLostRowsTest, StoresQuotedListsAndSpreadsheetCells) {
@@ -123,7 +127,8 @@ TEST(CsvLostRowsTest, RefusesAnEarlierExportWhoseRowsStartLikePropertiesOrCommen
   for (const std::string& first_export :
        {"Account;Ort;Wert\n" + RepeatRow("Loan: {0};York;x\n", 2),
         "Account;Ort\n" + RepeatRow("Loan: {};York\n", 11),
-        "Account;Wert\n" + RepeatRow("Loan: {0};{0}\n", 5), "No.;Ort\n" + RepeatRow("# {};York\n", 1)}) {
+        "Account;Wert\n" + RepeatRow("Loan: {0};{0}\n", 5), "No.;Ort\n" + RepeatRow("# {};York\n", 1),
+        std::string("No.;Ort\n#A7;York\n"), std::string("Kunde;Ort\nLoan: 7;York\n")}) {
     EXPECT_THAT(ReadCsv("name VARCHAR, day DATE", first_export + "name,day\nAlder,2026-01-13\n"),
                 HasSubstr("line 1 starts a table above the header"))
         << first_export;
