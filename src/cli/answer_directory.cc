@@ -69,22 +69,6 @@ void AnswerDirectory::StageFile(const std::string& file_name, const std::string&
   AddStagedFile(file_name);
 }
 
-std::vector<std::string> AnswerDirectory::ListFileNames(const std::string& query_name) const {
-  std::vector<std::string> file_names;
-  for (const auto& [format, extension] : GetExtensions()) {
-    file_names.push_back(GetFileName(query_name, /*is_partial=*/false, format));
-    file_names.push_back(GetFileName(query_name, /*is_partial=*/true, format));
-  }
-  return file_names;
-}
-
-bool AnswerDirectory::HasAnswerFile(const std::string& query_name) const {
-  return !directory_.empty() &&
-         std::ranges::any_of(ListFileNames(query_name), [&](const std::string& file_name) {
-           return fs::exists(directory_ / file_name);
-         });
-}
-
 fs::path AnswerDirectory::GetStagingPath(const std::string& file_name) {
   const std::scoped_lock lock(mutex_);
   if (!staging_directory_) {
@@ -124,7 +108,10 @@ void AnswerDirectory::CommitFiles(const std::vector<std::string>& query_names) {
     if (staged_formats_.contains(name) || std::ranges::count(query_names, name) == 0) continue;
     // A command that has learned neither an answer nor this query's failure changes nothing.
     if (staged_formats_.empty() && !query->error) continue;
-    for (const std::string& file_name : ListFileNames(name)) ArchiveFile(file_name);
+    for (const auto& [format, extension] : GetExtensions()) {
+      ArchiveFile(GetFileName(name, /*is_partial=*/false, format));
+      ArchiveFile(GetFileName(name, /*is_partial=*/true, format));
+    }
   }
 }
 

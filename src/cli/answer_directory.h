@@ -21,8 +21,6 @@ class AnswerDirectory {
   // `batch_name` is the ID that the user chose. `status` must outlive this object.
   AnswerDirectory(std::filesystem::path directory, std::string batch_name, const BatchStatus& status);
 
-  // Whether the directory has a file that could pass for this batch's answer to `query_name`.
-  bool HasAnswerFile(const std::string& query_name) const;
   // Returns the path that the answer will have.
   std::filesystem::path StageAnswer(const std::string& query_name, const PackedRows& answer,
                                     AnswerFormat format, const std::string& provenance = "");
@@ -37,7 +35,6 @@ class AnswerDirectory {
 
  private:
   std::string GetFileName(const std::string& query_name, bool is_partial, AnswerFormat format) const;
-  std::vector<std::string> ListFileNames(const std::string& query_name) const;
   std::filesystem::path GetStagingPath(const std::string& file_name);
   void AddStagedFile(const std::string& file_name);
   void ArchiveFile(const std::string& file_name) const;

@@ -152,19 +152,34 @@ const QueryStatus* FindFeedback(const BatchStatus& status, const std::string& na
   return query != status.queries.end() && !query->feedback_recipients.empty() ? &*query : nullptr;
 }
 
-// The queries that were refused before a compilation could find their recipients, and that may be feedback
-// reports: by their texts, or since `directory` has an earlier file of theirs.
-std::set<std::string> ListUncompiledReports(const BatchStatus& status, const std::vector<QueryText>& texts,
-                                            const AnswerDirectory& directory) {
+// The names of the feedback reports in which the client's organization had a part, among the batches of
+// `recipient`.
+std::set<std::string> ListReceivedReports(Client& client, const std::string& recipient) {
+  std::set<std::string> names;
+  for (const BatchStatus& batch : client.ListBatches()) {
+    for (const QueryStatus& query : batch.queries) {
+      if (batch.recipient == recipient && query.feedback_recipients.contains(client.GetOrganization()))
+        names.insert(query.name);
+    }
+  }
+  return names;
+}
+
+// The feedback reports that were refused before a compilation could find their recipients. A view can hide
+// the recipient column, so the name of another batch's report counts too.
+std::set<std::string> ListUncompiledReports(Client& client, const BatchStatus& status,
+                                            const std::vector<QueryText>& texts) {
   const auto is_recipient_column = [](const SqlToken& token) {
     return ConvertToLowerCase(token.GetValue()) == kFeedbackColumnName;
   };
+  std::optional<std::set<std::string>> received_reports;
   std::set<std::string> names;
-  for (size_t index = 0; index < texts.size(); ++index) {
+  for (size_t index = 0; index < texts.size() && client.GetOrganization() != status.recipient; ++index) {
     const QueryStatus& query = status.queries.at(index);
-    if (query.state == QueryState::kRefused && query.feedback_recipients.empty() &&
-        (directory.HasAnswerFile(query.name) ||
-         std::ranges::any_of(TokenizeSql(texts[index].sql), is_recipient_column)))
+    if (query.state != QueryState::kRefused || !query.feedback_recipients.empty()) continue;
+    if (!received_reports) received_reports = ListReceivedReports(client, status.recipient);
+    if (received_reports->contains(query.name) ||
+        std::ranges::any_of(TokenizeSql(texts[index].sql), is_recipient_column))
       names.insert(query.name);
   }
   return names;
@@ -284,6 +299,13 @@ void ValidateAnswerOptions(const AnswerOptions& options, size_t query_count) {
 bool WriteBatchAnswers(Client& client, const BatchStatus& status, std::vector<std::string> query_names,
                        const AnswerOptions& options) {
   const std::vector<QueryText> texts = client.ListQueryTexts(status.GetExactId());
+  const std::set<std::string> uncompiled_reports = ListUncompiledReports(client, status, texts);
+  query_names = SelectQueries(client.GetOrganization(), status, uncompiled_reports, std::move(query_names));
+  // The files in the output directory may be the only copies.
+  if (status.is_purged) throw UserError(fmt::format("the answers of batch {} were purged", status.batch_id));
+  const bool is_feedback_released =
+      client.GetOrganization() != status.recipient || ReportFeedbackOutcomes(status, query_names);
+  ValidateAnswerOptions(options, query_names.size());
   // The ID that the user chose, also if another organization had taken it.
   const bool is_own = status.batch_id.ends_with("@" + client.GetOrganization());
   const std::string batch_name =
@@ -291,15 +313,6 @@ bool WriteBatchAnswers(Client& client, const BatchStatus& status, std::vector<st
   ValidateBatchId(batch_name);      // another organization may have chosen it
   BatchStatus own_status = status;  // the log's outcome omits why an owner's part has no rows
   AnswerDirectory directory(options.output_directory, batch_name, own_status);
-  const std::set<std::string> uncompiled_reports = client.GetOrganization() == status.recipient
-                                                       ? std::set<std::string>()
-                                                       : ListUncompiledReports(status, texts, directory);
-  query_names = SelectQueries(client.GetOrganization(), status, uncompiled_reports, std::move(query_names));
-  // The files in the output directory may be the only copies.
-  if (status.is_purged) throw UserError(fmt::format("the answers of batch {} were purged", status.batch_id));
-  const bool is_feedback_released =
-      client.GetOrganization() != status.recipient || ReportFeedbackOutcomes(status, query_names);
-  ValidateAnswerOptions(options, query_names.size());
   std::string file_list;
   size_t answer_count = 0;
   for (const std::string& name : query_names) {

@@ -50,7 +50,7 @@ size_t CountKeptDigits(const json& source, const json& target) {
   source_members.resize(target_members.size(), source);  // a text can be cast to a nested type
   size_t count = SIZE_MAX;
   for (size_t index = 0; index < target_members.size(); ++index) {
-    if (source_members[index] == target_members[index]) continue;
+    if (source_members[index] == target_members[index] || source_members[index].at("id") == "NULL") continue;
     const size_t member_count = CountKeptDigits(source_members[index], target_members[index]);
     if (member_count < FindScale(source_members[index]).value_or(SIZE_MAX))
       count = std::min(count, member_count);

@@ -44,7 +44,7 @@ def case_feedback_refused_before_compilation(federation: Federation) -> None:
 
 
 def case_feedback_of_dropped_view(federation: Federation) -> None:
-    """The report's text does not name the recipient column, so only the earlier file shows its kind."""
+    """The report's text does not name the recipient column, so only an earlier batch shows its kind."""
     feedback.start_register(federation)
     federation.write_file("views.sql", f"CREATE VIEW bank_totals AS {feedback.FEEDBACK_SQL};")
     check_success(federation.run_command("views", "apply", "views.sql"), "`views apply`")
@@ -63,3 +63,18 @@ def case_feedback_of_dropped_view(federation: Federation) -> None:
     check_condition(result.exit_code == 1 and "bank_totals" in result.stderr, "the refusal", result)
     names = list_files(federation, "out/*.csv") + list_files(federation, "out/earlier/*")
     check_condition(names == ["feedback.csv", "second.csv"], "second.csv in earlier/", names)
+
+
+def case_own_answer_beside_refused_query(federation: Federation) -> None:
+    """An owner's `fetch` leaves its own file that has the name of a refused ordinary query."""
+    feedback.start_register(federation)
+    federation.write_file("unapproved.sql", feedback.TOTAL_SQL + " WHERE true")
+    (federation.directory / "out").mkdir()
+    federation.write_file("out/unapproved.csv", "total\n1\n")
+    result = federation.run_command("run", "feedback.sql", "unapproved.sql", "--batch-id=night")
+    check_condition(result.exit_code == 1 and "approv" in result.stderr, "one refusal", result)
+    check_success(
+        federation.run_command("fetch", "night", "--wait", "-o", "out", organization="d"), "`fetch`"
+    )
+    names = list_files(federation, "out/*.csv")
+    check_condition(names == ["feedback.csv", "unapproved.csv"], "both files", names)

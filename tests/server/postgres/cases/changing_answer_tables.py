@@ -238,6 +238,8 @@ def case_parameter_in_row_value(federation: Federation) -> None:
             check_sql(connection, sql, [Decimal("450.01")], [(0,)])
         sql = "SELECT count(*) FROM answers.report WHERE (total::DECIMAL(12,2), 1) < (%s, 1)"
         check_sql(connection, sql, [Decimal("450.004")], [(1,)])
+        sql = "SELECT count(*) FROM answers.report WHERE (total, 1) > (%s, %s)"
+        check_sql(connection, sql, [Decimal("39.5"), None], [(1,)])
 
 
 def case_parameter_under_narrower_type(federation: Federation) -> None:
