@@ -45,16 +45,6 @@ bool IsConsentUsed(const LogState& state, const BatchRecord& batch, const Approv
   return false;
 }
 
-// Whether `owner` has delivered again since `run`, one of LogState::ListRuns, and so with the same rows.
-bool HasRedelivered(const LogState& state, const QueryRun& run, const BatchRecord& batch,
-                    const BatchQuery& query, const std::string& owner) {
-  return std::ranges::any_of(SelectInputs(batch, query, owner), [&](const auto& input) {
-    const uint64_t version = input.second.at(owner);
-    return !state.GetSnapshots().at(version).record->IsPublic() &&
-           FindVersion(run.batch->record->versions, input.first, owner) != version;
-  });
-}
-
 // Checks one run against the approval of one owner.
 class ApprovalCheck {
  public:
@@ -82,11 +72,9 @@ class ApprovalCheck {
     const auto has_same_answer = [&](const QueryRun& run) { return IsRepeatedBy(run, batch_, query_); };
     if (std::ranges::any_of(runs, has_same_answer)) return std::nullopt;
     if (Objection objection = CheckSupersededVersions()) return objection;
-    Objection second_answer = CheckRecipientInputs(runs);
-    if (second_answer && !IsRedelivered(runs.back())) return second_answer;
-    // This objection would also apply to other rows of the owner.
-    Objection changed_table = CheckFixedInputs();
-    return changed_table ? changed_table : second_answer;
+    if (Objection objection = CheckRecipientInputs(runs)) return objection;
+    if (Objection objection = CheckFixedInputs()) return objection;
+    return CheckEqualDeliveries();
   }
 
  private:
@@ -254,63 +242,19 @@ class ApprovalCheck {
             (approval_.query.consents_to_changed_inputs && !IsConsentUsed(state_, batch_, approval_)));
   }
 
-  bool IsRedelivered(const QueryRun& run) const {
-    return HasRedelivered(state_, run, batch_, query_, approval_.owner);
-  }
-
-  // Whether `table` is public and has as many rows as in `run`, as a table of rates has on each date.
-  bool KeepsPublicRowCount(const QueryRun& run, const std::string& table,
-                           const std::string& publisher) const {
-    const std::optional<uint64_t> version = FindVersion(batch_.versions, table, publisher);
-    const std::optional<uint64_t> earlier_version =
-        FindVersion(run.batch->record->versions, table, publisher);
-    if (!version || !earlier_version) return false;
-    const SnapshotRecord& record = *state_.GetSnapshots().at(*version).record;
-    return record.IsPublic() &&
-           record.manifest.row_bound == state_.GetSnapshots().at(*earlier_version).record->manifest.row_bound;
-  }
-
-  // Whether the owner has delivered the rows of `runs` again, and one of them differs only as any night does
-  // from the next: by deliveries of equal rows, and on a new business date by that date as an argument and by
-  // public values. A controller can construct rows with an equal content ID, so each delivery permits one
-  // such run.
-  bool IsRoutineRedelivery(const std::vector<QueryRun>& runs) const {
-    const std::string& date = batch_.business_date;
-    const bool is_new_date = !date.empty() && std::ranges::none_of(runs, [&](const QueryRun& run) {
-      return run.batch->record->business_date == date;
-    });
-    const auto is_routine = [&](const QueryRun& run) {
-      auto arguments = run.GetQuery().arguments;
-      for (const auto& [name, value] : query_.arguments) {
-        if (is_new_date && value == date) arguments[name] = value;
-      }
-      return arguments == query_.arguments &&
-             std::ranges::all_of(
-                 ListChangedParts(state_, run, batch_, query_, approval_.owner), [&](const auto& part) {
-                   return HasEqualContentId(state_, batch_, *run.batch->record, part.first, part.second) ||
-                          (is_new_date && KeepsPublicRowCount(run, part.first, part.second));
-                 });
-    };
-    return std::ranges::all_of(runs, std::bind_front(&ApprovalCheck::IsRedelivered, this)) &&
-           std::ranges::any_of(runs, is_routine);
-  }
-
   Objection CheckRecipientInputs(const std::vector<QueryRun>& runs) const {
     const auto has_equal_inputs = [&](const QueryRun& run) { return ListChanges(run).empty(); };
     if (runs.empty() || approval_.terms.allows_changed_inputs ||
-        std::ranges::any_of(runs, has_equal_inputs) || IsFirstStaleRun(runs) || IsRoutineRedelivery(runs) ||
+        std::ranges::any_of(runs, has_equal_inputs) || IsFirstStaleRun(runs) ||
         IsApprovedSince(runs.back())) {
       return std::nullopt;
     }
     const auto changes = ListChanges(runs.back());
     return fmt::format(
         "for a second answer on the same snapshots: batch {} ran it with {}, which {} controls; each must "
-        "add new snapshots, or consent by running `tercet approve` again{}",
+        "add new snapshots, or consent by running `tercet approve` again",
         runs.back().batch->record->batch_id, fmt::join(std::views::keys(changes), " and "),
-        changes.front().second,
-        IsRedelivered(runs.back()) ? " (a delivery of the same rows is no new snapshot; pass "
-                                     "--allow-changed-inputs for a table that rarely changes)"
-                                   : "");
+        changes.front().second);
   }
 
   // A repetition is always permitted, so it must not make an earlier input the current one again.
@@ -362,6 +306,82 @@ class ApprovalCheck {
     return std::nullopt;
   }
 
+  // Whether another snapshot has the rows of a private input of the approving owner.
+  bool HasRedeliveredInput() const {
+    const auto& snapshots = state_.GetSnapshots();
+    return std::ranges::any_of(SelectInputs(batch_, query_, approval_.owner), [&](const auto& input) {
+      const auto snapshot = snapshots.find(input.second.at(approval_.owner));
+      return !snapshot->second.record->IsPublic() &&
+             std::any_of(snapshot, snapshots.end(), [&](const auto& later) {
+               return later.second.first_equal_version != later.first &&
+                      later.second.first_equal_version == snapshot->second.first_equal_version;
+             });
+    });
+  }
+
+  // Whether `run` read the same table parts, and equal rows in each private one that is not controlled.
+  bool HasEqualPrivateRows(const QueryRun& run) const {
+    const BatchRecord& earlier = *run.batch->record;
+    for (const auto& [table, parts] : inputs_) {
+      if (!earlier.versions.contains(table) ||
+          !std::ranges::equal(std::views::keys(parts), std::views::keys(earlier.versions.at(table))))
+        return false;
+      for (const auto& [owner, version] : parts) {
+        const bool is_controlled = controllers_.contains(table) && controllers_.at(table) == owner;
+        if (!is_controlled && !state_.GetSnapshots().at(version).record->IsPublic() &&
+            !HasEqualDeliveries(state_, batch_, earlier, table, owner))
+          return false;
+      }
+    }
+    return true;
+  }
+
+  // A table that has changed since `run` under --allow-changing. On a new date, a public table may have other
+  // values in as many rows, as exchange rates do. Requires HasEqualPrivateRows(run).
+  std::optional<std::string> FindChangingTable(const QueryRun& run, bool is_new_date) const {
+    const BatchRecord& earlier = *run.batch->record;
+    for (const auto& [table, controller] : controllers_) {
+      if (!AllowsChanges(approval_, table) || HasEqualDeliveries(state_, batch_, earlier, table, controller))
+        continue;
+      const SnapshotRecord& record = *state_.GetSnapshots().at(GetControlledVersion(table)).record;
+      const SnapshotRecord& earlier_record =
+          *state_.GetSnapshots().at(earlier.versions.at(table).at(controller)).record;
+      if (!is_new_date || !record.IsPublic() ||
+          record.manifest.row_bound != earlier_record.manifest.row_bound)
+        return table;
+    }
+    return std::nullopt;
+  }
+
+  // If every owner has delivered the rows of an earlier run again, nothing hides the effect of a controlled
+  // change. An approval after that run and that change is consent, as it is without --allow-changing.
+  Objection CheckEqualDeliveries() const {
+    if (controllers_.empty() || approval_.terms.changing_tables.empty() ||
+        approval_.terms.allows_changed_inputs || !approval_.query.reads_hidden_rows || !HasRedeliveredInput())
+      return std::nullopt;
+    const auto find_equal_run = [&](const auto& is_selected) {
+      return state_.FindLatestRun(
+          approval_, [&](const QueryRun& run) { return HasEqualPrivateRows(run) && is_selected(run); });
+    };
+    const std::optional<QueryRun> latest_run = find_equal_run([](const QueryRun&) { return true; });
+    const auto is_known = [&](const std::string& table) { return IsKnown(GetControlledVersion(table)); };
+    if (!latest_run || IsFirstStaleRun(state_.ListRuns(approval_, batch_, query_)) ||
+        (PrecedesApproval(*latest_run) && std::ranges::all_of(std::views::keys(controllers_), is_known)))
+      return std::nullopt;
+    const bool is_new_date = !batch_.business_date.empty() && !find_equal_run([&](const QueryRun& run) {
+      return run.batch->record->business_date == batch_.business_date;
+    });
+    if (find_equal_run([&](const QueryRun& run) { return !FindChangingTable(run, is_new_date); }))
+      return std::nullopt;
+    const std::string table = FindChangingTable(*latest_run, is_new_date).value();
+    return fmt::format(
+        "for a second answer on the same rows: batch {} ran it with another snapshot of {}, which {} "
+        "controls, "
+        "and a delivery of the same rows by every owner does not hide that change; each must consent by "
+        "running `tercet approve` again",
+        latest_run->batch->record->batch_id, table, controllers_.at(table));
+  }
+
   const LogState& state_;
   const BatchRecord& batch_;
   const BatchQuery& query_;
@@ -377,12 +397,7 @@ class ApprovalCheck {
 void AddAbsenceObjections(const LogState& state, const BatchRecord& batch, const BatchQuery& query,
                           const Approval& other_approval, int format,
                           std::map<std::string, std::string>& objections) {
-  std::vector<QueryRun> runs = state.ListRuns(other_approval, batch, query);
-  // After an owner has joined or left by a change of the policy, any delivery permits the next answer.
-  std::erase_if(runs, [&](const QueryRun& run) {
-    return run.batch->record->policy_hash != batch.policy_hash &&
-           HasRedelivered(state, run, batch, query, other_approval.owner);
-  });
+  const std::vector<QueryRun> runs = state.ListRuns(other_approval, batch, query);
   std::set<std::string> owners = state.ListOwners(batch, query);
   for (const QueryRun& run : runs) owners.merge(state.ListOwners(*run.batch->record, run.GetQuery()));
   for (const std::string& owner : owners) {

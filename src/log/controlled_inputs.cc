@@ -31,8 +31,8 @@ bool HasEqualRows(const LogState& state, const BatchRecord& batch, const BatchRe
   return find_content(batch) == find_content(earlier);
 }
 
-bool HasEqualContentId(const LogState& state, const BatchRecord& batch, const BatchRecord& earlier,
-                       const std::string& table, const std::string& owner) {
+bool HasEqualDeliveries(const LogState& state, const BatchRecord& batch, const BatchRecord& earlier,
+                        const std::string& table, const std::string& owner) {
   const std::optional<uint64_t> version = FindVersion(batch.versions, table, owner);
   const std::optional<uint64_t> earlier_version = FindVersion(earlier.versions, table, owner);
   return version && earlier_version &&

@@ -22,8 +22,8 @@ bool HasEqualRows(const LogState& state, const BatchRecord& batch, const BatchRe
                   const std::string& table, const std::string& controller);
 
 // Whether both batches have a snapshot of `owner` in `table`, with the same first_equal_version.
-bool HasEqualContentId(const LogState& state, const BatchRecord& batch, const BatchRecord& earlier,
-                       const std::string& table, const std::string& owner);
+bool HasEqualDeliveries(const LogState& state, const BatchRecord& batch, const BatchRecord& earlier,
+                        const std::string& table, const std::string& owner);
 
 // By table: the controller of each input of `query` that is controlled in `batch` or in the batch of `run`,
 // and whose rows differ between the two.

@@ -49,20 +49,16 @@ void CheckOneBindingPerApproval(const LogState& state, const BatchRecord& batch)
   }
 }
 
-// A new snapshot of a table that the approving owner publishes changes none of its private rows, so it
-// permits no further answer (I7). Nor does a delivery of the same hidden rows.
+// A new snapshot of a table that `owner` publishes changes none of its private rows, so it permits no further
+// answer (I7).
 SnapshotVersions SelectPrivateInputs(const LogState& state, const BatchRecord& batch, const BatchQuery& query,
-                                     const Approval& approval) {
-  SnapshotVersions inputs;
-  for (const auto& [table, parts] : SelectInputs(batch, query, approval.owner)) {
-    const uint64_t version = parts.at(approval.owner);
+                                     const std::string& owner) {
+  SnapshotVersions inputs = SelectInputs(batch, query, owner);
+  std::erase_if(inputs, [&](const auto& table) {
     // `approve` passes version 0 for a table without a snapshot.
-    const auto snapshot = state.GetSnapshots().find(version);
-    const bool exists = snapshot != state.GetSnapshots().end();
-    if (exists && snapshot->second.record->IsPublic()) continue;
-    inputs[table][approval.owner] =
-        exists && approval.query.reads_hidden_rows ? snapshot->second.first_equal_version : version;
-  }
+    const auto snapshot = state.GetSnapshots().find(table.second.at(owner));
+    return snapshot != state.GetSnapshots().end() && snapshot->second.record->IsPublic();
+  });
   return inputs;
 }
 
@@ -215,7 +211,7 @@ void LogState::AddRuns(const LoggedBatch& batch) {
     for (const std::string& owner : ListOwners(record, query)) {
       const Approval& approval =
           *approvals_.FindApproval(owner, sql_hash, record.recipient, record.policy_hash, format_);
-      runs_[{approval.query.query_id, record.recipient}][SelectPrivateInputs(*this, record, query, approval)]
+      runs_[{approval.query.query_id, record.recipient}][SelectPrivateInputs(*this, record, query, owner)]
           .push_back({&batch, index});
       runs_by_owner_[{{approval.query.query_id, record.recipient}, owner}].push_back({&batch, index});
     }
@@ -294,7 +290,7 @@ std::set<std::string> LogState::ListOwners(const BatchRecord& batch, const Batch
 
 std::vector<QueryRun> LogState::ListRuns(const Approval& approval, const BatchRecord& batch,
                                          const BatchQuery& query) const {
-  const SnapshotVersions inputs = SelectPrivateInputs(*this, batch, query, approval);
+  const SnapshotVersions inputs = SelectPrivateInputs(*this, batch, query, approval.owner);
   std::vector<QueryRun> runs;
   for (const std::string& query_id : approval.query.ListIds()) {
     const auto histories = runs_.find({query_id, batch.recipient});

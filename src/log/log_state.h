@@ -35,7 +35,7 @@ struct LoggedSnapshot {
   int format = 0;                       // of the log when the snapshot was added
   // Of a public snapshot: the first version of its table part with the same rows. Otherwise its own version.
   uint64_t content_version = 0;
-  // Like content_version, and also for equal SnapshotRecord::content_id, which only its owner can verify.
+  // Like content_version, and also follows SnapshotRecord::equal_versions, which only its owner can verify.
   uint64_t first_equal_version = 0;
 };
 
@@ -157,8 +157,7 @@ class LogState {
   // The owners of the private tables that `query` reads.
   std::set<std::string> ListOwners(const BatchRecord& batch, const BatchQuery& query) const;
   // The runs of the approved query, in any layout, that have an answer or may yet get one, and that read the
-  // same snapshots of the approving owner as `query` does in `batch`, or hidden rows with the same
-  // first_equal_version. In the order of acceptance.
+  // same snapshots of the approving owner as `query` does in `batch`. In the order of acceptance.
   std::vector<QueryRun> ListRuns(const Approval& approval, const BatchRecord& batch,
                                  const BatchQuery& query) const;
   // The last of them, on any snapshots of that owner, that passes `is_selected`.
@@ -249,7 +248,7 @@ class LogState {
   std::set<SnapshotKey> dropped_snapshots_;
   std::map<PartKey, std::set<uint64_t>> live_versions_;
   std::map<PartKey, DeliveryOrder> delivery_orders_;
-  std::map<std::pair<PartKey, std::string>, uint64_t> content_versions_;  // by row hash or content ID
+  std::map<std::pair<PartKey, std::string>, uint64_t> content_versions_;  // by the hash of public rows
   std::set<std::string> later_format_policy_hashes_;  // that entries after format 1 have used
   // By version: the index of the last entry that may have given a retention rule a reason to keep it.
   std::map<uint64_t, uint64_t> retention_indexes_;

@@ -13,7 +13,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PublicSegments, segment_list, statistics)
 // With defaults, because older records lack the later fields.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SnapshotRecord, snapshot_id, policy_hash, table, manifest,
                                                 public_rows, base_index, column_names, key_names,
-                                                public_segments, business_date, kept_version, content_id)
+                                                public_segments, business_date, kept_version, equal_versions)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DeliveryRecord, snapshots)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CompactionRecord, snapshot_id, list_id, is_reversal)
 inline void to_json(nlohmann::json& json, const DropRecord& record) {
@@ -37,7 +37,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ApprovalTerms, expiry_time, allo
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ApprovedQuery, name, sql_hash, required_versions, query_id,
                                                 sql, query_template, earlier_ids, pinned_inputs,
                                                 consents_to_changed_inputs, consents_to_absence,
-                                                reads_hidden_rows, feedback_recipients, file_ids)
+                                                reads_hidden_rows, feedback_recipients, file_ids,
+                                                compared_tables)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ApprovalRecord, policy_hash, recipient, queries, base_index,
                                                 terms, start_nanoseconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RevocationRecord, recipient, sql_hashes, base_index,

@@ -40,7 +40,7 @@ struct PublicSegments {
 
 // A new version of the author's part of a table.
 struct SnapshotRecord {
-  std::string snapshot_id;  // random
+  std::string snapshot_id;  // random: no content hash is published (I2)
   std::string policy_hash;  // of the declarations against which the data was validated
   std::string table;
   Manifest manifest;
@@ -52,9 +52,9 @@ struct SnapshotRecord {
   std::optional<PublicSegments> public_segments;  // of a large public table
   std::string business_date;                      // YYYY-MM-DD, or empty
   uint64_t kept_version = 0;                      // of the snapshot whose rows it keeps; 0 if there is none
-  // Equal in the author's snapshots of a private table that have equal rows (snapshots/content_id.h). May be
-  // empty.
-  std::string content_id;
+  // The LoggedSnapshot::first_equal_version of each of the author's snapshots with the same private rows.
+  // Empty unless a current approval of the author lists `table` in ApprovedQuery::compared_tables.
+  std::set<uint64_t> equal_versions;
 
   bool IsPublic() const { return public_rows || public_segments; }
 };
@@ -110,6 +110,8 @@ struct ApprovedQuery {
   std::set<std::string> feedback_recipients;
   // The IDs of the files whose views and macros were expanded to this text. A revocation may list them.
   std::set<std::string> file_ids;
+  // The owner was told that it will log SnapshotRecord::equal_versions for its private ones of these tables.
+  std::set<std::string> compared_tables;
 
   std::set<std::string> ListIds() const;  // `query_id` and `earlier_ids`
 };

@@ -45,6 +45,14 @@ void LogState::ApplyRecord(const LogEntry& entry, DeliveryRecord record) {
           "snapshot {} of table {}, whose rows this one would keep, was dropped; repeat the command",
           snapshot.kept_version, snapshot.table));
     }
+    for (const uint64_t version : snapshot.equal_versions) {
+      const auto equal = snapshots_.find(version);
+      if (equal == snapshots_.end() || equal->second.owner != owner ||
+          equal->second.record->table != snapshot.table || equal->second.record->IsPublic() ||
+          snapshot.IsPublic())
+        throw UserError(fmt::format("equal_versions lists {}, which is no private snapshot of table {} at {}",
+                                    version, snapshot.table, owner));
+    }
     if (!tables.insert(snapshot.table).second)
       throw UserError("the delivery has two snapshots of table " + snapshot.table);
     for (const auto& [version, later] : std::views::reverse(snapshots_)) {
@@ -62,11 +70,20 @@ void LogState::ApplyRecord(const LogEntry& entry, DeliveryRecord record) {
     RecordPolicyUse(snapshot.policy_hash);
     live_versions_[{snapshot.table, owner}].insert(version);
     delivery_orders_[{snapshot.table, owner}].AddSnapshot(version, snapshot.business_date);
-    const std::string content_id = snapshot.IsPublic() ? HashPublicRows(snapshot) : snapshot.content_id;
+    const uint64_t content_version =
+        snapshot.IsPublic()
+            ? content_versions_.try_emplace({{snapshot.table, owner}, HashPublicRows(snapshot)}, version)
+                  .first->second
+            : version;
     const uint64_t first_equal_version =
-        content_id.empty()
-            ? version
-            : content_versions_.try_emplace({{snapshot.table, owner}, content_id}, version).first->second;
+        snapshot.equal_versions.empty() ? content_version
+                                        : snapshots_.at(*snapshot.equal_versions.begin()).first_equal_version;
+    if (snapshot.equal_versions.size() > 1) {  // equal snapshots that were added without a comparison
+      for (LoggedSnapshot& earlier : std::views::values(snapshots_)) {
+        if (snapshot.equal_versions.contains(earlier.first_equal_version))
+          earlier.first_equal_version = first_equal_version;
+      }
+    }
     const auto shared_record = std::make_shared<const SnapshotRecord>(std::move(snapshot));
     snapshots_[version] = {.owner = owner,
                            .unix_time = entry.unix_time,
@@ -75,7 +92,7 @@ void LogState::ApplyRecord(const LogEntry& entry, DeliveryRecord record) {
                            .list_id = shared_record->snapshot_id,
                            .policy_hashes = {shared_record->policy_hash},
                            .format = format_,
-                           .content_version = shared_record->IsPublic() ? first_equal_version : version,
+                           .content_version = content_version,
                            .first_equal_version = first_equal_version};
   }
 }

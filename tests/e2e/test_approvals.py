@@ -37,7 +37,6 @@ def test_a_template_is_requested_approved_and_revoked_by_id(
     assert "$typo" in tercet.run(*run, "--param=minimum=7", "--param=typo=1", expected_exit_code=1).stderr
 
     for owner in OWNERS:
-        running_federation.write_sales(owner, "* REPLACE (sale_id + 1 AS sale_id)")
         tercet.run("snapshot", "add", f"--as={owner}", "sales", running_federation.get_sales_path(owner))
     tercet.run(*run, "--param=minimum=8")
     wait_until(lambda: "$minimum (7 to 8)" in tercet.run("audit", "--as=south").stdout)

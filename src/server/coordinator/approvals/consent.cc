@@ -22,9 +22,6 @@ class ConsentReview {
         query_{.tables = tables, .feedback_recipients = approval.query.feedback_recipients},
         requested_runs_(requested_runs),
         approval_(approval) {
-    for (const auto& [version, snapshot] : state.GetSnapshots()) {
-      if (!snapshot.is_dropped) retained_versions_.insert({version, snapshot.first_equal_version});
-    }
     for (auto& [inputs, runs] : state.ListRunHistories(approval.query, approval.recipient)) {
       if (!IsRetained(inputs)) continue;
       (inputs.begin()->second.contains(approval.owner) ? own_histories_ : other_histories_)
@@ -141,8 +138,8 @@ class ConsentReview {
       std::vector<std::pair<const BatchRecord*, const BatchQuery*>> candidates;
       for (const QueryRun& run : requested_runs_) {
         const auto has_equal_version = [&](const std::string& table) {
-          return HasEqualContentId(state_, *run.batch->record, *runs.back().batch->record, table,
-                                   other_owner);
+          return FindVersion(run.batch->record->versions, table, other_owner) ==
+                 FindVersion(last_versions, table, other_owner);
         };
         if (std::ranges::all_of(inputs | std::views::keys, has_equal_version))
           candidates.emplace_back(&*run.batch->record, &run.GetQuery());
@@ -162,8 +159,9 @@ class ConsentReview {
   }
 
   bool IsRetained(const SnapshotVersions& inputs) const {
-    return std::ranges::all_of(inputs | std::views::values | std::views::join | std::views::values,
-                               [&](uint64_t version) { return retained_versions_.contains(version); });
+    return std::ranges::none_of(
+        inputs | std::views::values | std::views::join | std::views::values,
+        [&](uint64_t version) { return state_.GetSnapshots().at(version).is_dropped; });
   }
 
   bool IsAbsenceExpected() const {
@@ -215,10 +213,8 @@ class ConsentReview {
                                                select_changed_inputs(batch)),
                         std::inserter(changes, changes.end()));
     };
-    // Deliveries of the same rows for several dates have one history.
-    std::set<std::string> business_dates = {""};
-    for (const QueryRun& run : runs) business_dates.insert(run.batch->record->business_date);
-    for (const std::string& date : business_dates) add_changes(MakeBatch(date), query_);
+    add_changes(MakeBatch(""), query_);
+    add_changes(MakeBatch(runs.back().batch->record->business_date), query_);
     for (const QueryRun& run : requested_runs_) add_changes(*run.batch->record, run.GetQuery());
     if (approval_.query.query_template) changes.emplace("arguments");
     return changes;
@@ -228,7 +224,6 @@ class ConsentReview {
   const BatchQuery query_;
   const Runs& requested_runs_;
   const Approval& approval_;
-  std::set<uint64_t> retained_versions_;  // whose rows are in a snapshot that is not dropped
   // On retained snapshots of the approving owner, and of other owners. The latest is first.
   std::vector<Runs> own_histories_;
   std::vector<Runs> other_histories_;
@@ -239,6 +234,13 @@ class ConsentReview {
 std::vector<std::string> DecideConsents(const LogState& state, const std::vector<std::string>& tables,
                                         const std::vector<QueryRun>& requested_runs, Approval& approval) {
   std::vector<std::string> notices;
+  if (!approval.terms.changing_tables.empty()) {
+    approval.query.compared_tables = {tables.begin(), tables.end()};
+    notices.push_back(fmt::format(
+        "Under --allow-changing, every organization sees when {} delivers a private table of this "
+        "query with the same rows as an earlier delivery.",
+        approval.owner));
+  }
   if (approval.owner == approval.recipient) return notices;
   const ConsentReview review(state, tables, requested_runs, approval);
   const auto add_notice = [&](const std::optional<std::string>& notice) {

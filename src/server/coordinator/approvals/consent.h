@@ -1,4 +1,5 @@
-// Whether an approval is consent to a second answer on the same snapshots (docs/approvals.md).
+// Whether an approval is consent to a second answer on the same snapshots, or to logging which deliveries
+// have equal rows (docs/approvals.md).
 #pragma once
 
 #include <string>

@@ -40,8 +40,7 @@ std::vector<WorkerInventory> SegmentLists::StorePendingList(const std::string& l
   const nlohmann::json document = {{"snapshot", SerializeSnapshot(list.snapshot)},
                                    {"history", list.history},
                                    {"workers", list.worker_names},
-                                   {"row_hash", list.row_hash},
-                                   {"content_key", list.content_key}};
+                                   {"row_hash", list.row_hash}};
   const SegmentList request{list_id, document.dump(), /*is_pending=*/true, ListSegmentIds(list.snapshot)};
   std::mutex mutex;
   std::vector<WorkerInventory> inventories;
@@ -81,8 +80,7 @@ StoredList SegmentLists::LoadList(const std::string& list_id) const {
   StoredList list{.snapshot = ParseSnapshot(document.at("snapshot").get<std::string>()),
                   .is_history_inferred = !document.contains("history"),
                   .worker_names = document.at("workers"),
-                  .row_hash = document.value("row_hash", uint64_t{std::hash<std::string>()(list_id)}),
-                  .content_key = document.value("content_key", "")};
+                  .row_hash = document.value("row_hash", uint64_t{std::hash<std::string>()(list_id)})};
   list.history = document.value("history", DeliveryHistory{.keeps_rows = list.snapshot.append_count > 0});
   return list;
 }

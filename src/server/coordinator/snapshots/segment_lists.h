@@ -30,7 +30,6 @@ struct StoredList {
   std::set<std::string> worker_names;  // of the workers that were known when it was stored
   // HashRows of its rows. If it keeps rows of a release that stored none, plus a constant.
   uint64_t row_hash = 0;
-  std::string content_key;  // of content_id.h; empty in a list of such a release
 };
 
 std::set<std::string> ListSegmentIds(const Snapshot& snapshot);

@@ -12,11 +12,11 @@
 #include "local/snapshot/row_comparison.h"
 #include "server/api/request_validation.h"
 #include "server/api/table_layout.h"
-#include "server/coordinator/snapshots/content_id.h"
 #include "server/coordinator/snapshots/delivery_commit.h"
 #include "server/coordinator/snapshots/delivery_dates.h"
 #include "server/coordinator/snapshots/domain_tables.h"
 #include "server/coordinator/snapshots/duplicate_files.h"
+#include "server/coordinator/snapshots/equal_snapshots.h"
 #include "server/coordinator/snapshots/logged_catalog.h"
 #include "server/coordinator/snapshots/snapshot_job_runner.h"
 #include "server/coordinator/snapshots/source_discovery.h"
@@ -185,14 +185,10 @@ class TableImporter {
     return record;
   }
 
-  // Also sets the content ID of a private `record`.
-  void StoreList(const BuiltSnapshot& built, SnapshotRecord& record) {
+  void StoreList(const BuiltSnapshot& built, const SnapshotRecord& record) {
     StoredList list{built.snapshot, ExtendHistory(request_, base_history_)};
-    if (!context_.federation.tables.at(request_.table).is_public) {
+    if (!context_.federation.tables.at(request_.table).is_public)
       list.row_hash = kept_row_hash_ + SumRowHashes(built.row_hashes);
-      list.content_key = LoadContentKey(context_, replicas_, request_.table);
-      record.content_id = ComputeContentId(list);
-    }
     replicas_.StoreSegmentList(context_, record.snapshot_id, std::move(list), reservation_);
   }
 
@@ -412,8 +408,10 @@ void ImportTables(const CoordinatorContext& context, SnapshotReplicas& replicas,
   DeliveryRecord delivery = PrepareDelivery(import_context, request.imports, results);
   std::ranges::move(warnings, std::back_inserter(results.front().warnings));
   if (is_dry_run) return;
-  committer.CommitDelivery(std::move(delivery), attempt,
-                           [&](SnapshotRecord& record) { RaiseToPublishedBounds(import_context, record); });
+  committer.CommitDelivery(std::move(delivery), attempt, [&](SnapshotRecord& record) {
+    RaiseToPublishedBounds(import_context, record);
+    CompareWithEarlierSnapshots(attempt_context, replicas, record);
+  });
 }
 
 void ConfirmSnapshots(const CoordinatorContext& context, const SnapshotReplicas& replicas,

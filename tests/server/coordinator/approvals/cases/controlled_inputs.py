@@ -2,6 +2,9 @@
 
 import json
 import re
+import shutil
+import sqlite3
+from contextlib import closing
 
 from support import ALLOW_ROWS, Federation, check_condition, check_success, is_refusal, wait_until
 
@@ -206,10 +209,57 @@ def case_delivery_of_same_rows(federation: Federation) -> None:
     check_refusal(run_report(federation), SAME_ROWS)
     deliver_loans(federation, amount="102 + i")
     check_success(run_report(federation), "the run on other rows")
+    publish_watched(federation, 53)
+    deliver_loans(federation, amount="102 + i + (bank = 'c')::INTEGER")
+    check_success(run_report(federation), "the run on other rows of one owner")
+
+
+def case_equal_rows_are_logged_only_with_consent(federation: Federation) -> None:
+    """The log says nothing of the rows unless their owner has approved with --allow-changing."""
+    start_banks(federation)
+    publish_watched(federation, 50)
+
+    def read_delivery(amount):
+        """Delivers at b, and returns the version, and the logged record without its random ID and index."""
+        select = f"SELECT 'b' AS bank, range AS borrower, {amount} AS amount FROM range(100)"
+        federation.load_table("b", "loans", select)
+        version = federation.get_latest_snapshot("b", "loans")["version"]
+        (path,) = (federation.state_directory / "b/state/coordinator").rglob("log.sqlite")
+        copy_directory = federation.directory / f"log{version}"  # the coordinator locks its database
+        copy_directory.mkdir()
+        for name in ("log.sqlite-wal", "log.sqlite"):
+            shutil.copy(path.with_name(name), copy_directory)
+        with closing(sqlite3.connect(copy_directory / "log.sqlite")) as database:
+            rows = database.execute("SELECT text FROM entries WHERE author = 'b' ORDER BY log_index")
+            entries = [json.loads(text) for (text,) in rows]
+        (record,) = [entry for entry in entries if entry["type"] == "delivery"][-1]["body"]["snapshots"]
+        return version, record | {"snapshot_id": None, "base_index": None}
+
+    def check_delivery(amount, *equal_versions):
+        version, record = read_delivery(amount)
+        expected = first_record | {"equal_versions": list(equal_versions)} if equal_versions else first_record
+        check_condition(record == expected, f"the record {expected}", record)
+        return version
+
+    _, first_record = read_delivery(7)
+    first_version = check_delivery(8)
+    approve_sql(federation, WATCHED_SQL, "--allow-detail", owners="b")
+    approve_sql(federation, WATCHED_SQL, "--allow-detail", "--allow-changing=watched", owners="c")
+    second_version = check_delivery(8)
+    with federation.use_default_terms():
+        terms = ["--recipient=a", "--allow-detail", "--allow-changing=watched"]
+        result = federation.run_command("approve", "report.sql", *terms, organization="b")
+    check_condition("every organization sees when b" in result.stdout, "a notice of the disclosure", result)
+    check_delivery(9)
+    check_delivery(8, first_version, second_version)
+    check_delivery(8, first_version)
+    result = federation.run_command("revoke", "report.sql", "--recipient=a", organization="b")
+    check_success(result, "`revoke`")
+    check_delivery(8)
 
 
 def case_same_rows_in_other_deliveries(federation: Federation) -> None:
-    """Nor do the same rows permit another argument after an append, a replacement or in another order."""
+    """Nor do the same rows permit another list after an append, a replacement or in another order."""
     schema = (
         "CREATE TABLE loans (day DATE NOT NULL, id BIGINT NOT NULL, amount BIGINT);"
         "CREATE TABLE watched (id BIGINT NOT NULL);"
@@ -222,29 +272,23 @@ def case_same_rows_in_other_deliveries(federation: Federation) -> None:
         select += f" FROM range({first_id}, {end_id}) AS numbers(id) ORDER BY {order}"
         federation.load_table("b", "loans", select, *options)
 
-    def deliver_watched():
-        federation.load_table("a", "watched", "SELECT range AS id FROM range(250)")
+    def run_with_list(row_count):
+        federation.load_table("a", "watched", f"SELECT range AS id FROM range({row_count})")
+        return run_report(federation)
 
     deliver(0, 300)
-    deliver_watched()
-    approve_sql(
-        federation,
-        "-- param $limit BIGINT BETWEEN 0 AND 999\n"
-        "SELECT sum(amount) FROM loans JOIN watched USING (id) WHERE amount < $limit",
-        "--allow-changing=watched",
-        owners="ab",
-    )
-    check_success(run_report(federation, "--param=limit=50"), "the first run")
+    sql = "SELECT sum(amount) FROM loans JOIN watched USING (id)"
+    approve_sql(federation, sql, "--allow-changing=watched", owners="ab")
+    check_success(run_with_list(250), "the first run")
     deliver(0, 200, order="-id")
     deliver(200, 300, "--append")
-    check_refusal(run_report(federation, "--param=limit=51"), SAME_ROWS)
+    check_refusal(run_with_list(251), SAME_ROWS)
     for _ in range(2):
         deliver(100, 200, "--replace=day=2026-01-02")
-        check_refusal(run_report(federation, "--param=limit=51"), SAME_ROWS)
-    deliver_watched()
-    check_success(run_report(federation, "--param=limit=50"), "the run on the same rows of all tables")
+        check_refusal(run_with_list(251), SAME_ROWS)
+    check_success(run_with_list(250), "the run on the same rows of all tables")
     deliver(100, 200, "--replace=day=2026-01-02", amount="id + 1")
-    check_success(run_report(federation, "--param=limit=51"), "the run on a corrected day")
+    check_success(run_with_list(251), "the run on a corrected day")
 
 
 def case_same_rows_for_new_dates(federation: Federation) -> None:
@@ -271,7 +315,7 @@ def case_same_rows_for_new_dates(federation: Federation) -> None:
     check_success(run_night(2, "50, 100"), "a night with as many public rows")
     check_refusal(run_night(2, "0, 100, 2"), SAME_ROWS)
     check_refusal(run_night(3, "51"), SAME_ROWS)
-    check_refusal(run_night(4, "50", "--param=as_of=2026-01-09"), SAME_ROWS)
+    check_success(run_night(4, "50", "--param=as_of=2026-01-09"), "another argument on the first list")
 
 
 def case_feedback_recipient_publishes_input(federation: Federation) -> None:
@@ -291,7 +335,7 @@ def case_feedback_recipient_publishes_input(federation: Federation) -> None:
     approve_sql(federation, FEEDBACK_SQL, *terms)
     check_success(submit_report("third"), "the run after the consent")
     publish_parents(federation, 6)
-    deliver_loans(federation, amount="101 + i")
+    deliver_loans(federation)
     check_refusal(submit_report("fourth"), f"{CHANGE} parents")
     approve_sql(federation, FEEDBACK_SQL, *terms, "--allow-changing=parents")
     publish_parents(federation, 7)

@@ -19,6 +19,8 @@ def case_second_answer_on_repeated_rows(federation: Federation) -> None:
     check_condition(is_refusal(result, "--allow-changing registry"), "a refusal of the second answer", result)
     with federation.use_default_terms():
         report = federation.run_command("approve", query_file, "--allow-changing=registry", organization="b")
+        # Without this term, the log does not learn that the recipient's first list returns.
+        federation.run_command("approve", query_file, "--allow-changing=registry", organization="a")
     check_condition("a may change registry" in report.stdout, "what the term permits", report)
     check_rows(federation.run_query(query_file), [["64020"]])
     federation.load_table("b", "loans", privacy.LOAN_ROWS)

@@ -95,9 +95,7 @@ def case_part_of_absent_owner(federation: Federation) -> None:
     check_success(
         federation.run_command("fetch", "first", "--wait", "-o", "parts", organization="e"), "`fetch`"
     )
-    for owner in "bcd":  # on the same rows, a run without e would need its consent
-        select = f"SELECT '{owner}' AS bank, range AS borrower, 7 AS amount FROM range(20)"
-        federation.load_table(owner, "loans", select)
+    load_loans(federation, "bcd")
     check_success(federation.run_command("run", query_file, "--batch-id=second", "--without=e"), "`run`")
     result = federation.run_command("fetch", "second", "--wait", "-o", "parts", organization="e")
     check_condition(is_refusal(result, "no part for e, which was omitted"), "the cause", result)

@@ -1,0 +1,15 @@
+// Tells the log that a delivery has the rows of an earlier one, and so hides no change of another input
+// (docs/approvals.md). That depends on private rows, so it needs the owner's consent (I2).
+#pragma once
+
+#include "server/coordinator/snapshots/snapshot_replicas.h"
+
+namespace tercet {
+
+// Stores a digest of the rows of `record` in the state directory, where it outlasts the segment list. Sets
+// `record.equal_versions` if a current approval of this organization lists the table in `compared_tables`.
+// Requires that the segment list of `record` is stored. Throws EnvironmentError.
+void CompareWithEarlierSnapshots(const CoordinatorContext& context, SnapshotReplicas& replicas,
+                                 SnapshotRecord& record);
+
+}  // namespace tercet
