@@ -12,6 +12,7 @@
 #include "cli/user/client_options.h"
 #include "common/error.h"
 #include "common/text_table.h"
+#include "server/api/report_arguments.h"
 #include "server/api/request_validation.h"
 
 namespace tercet {
@@ -48,29 +49,40 @@ bool SupersedesRun(const ReportRun& later, const ReportRun& run) {
   if (run.query.state == QueryState::kFailed) return true;
   const auto is_absent = [&](const std::string& owner) { return run.query.absent_owners.contains(owner); };
   const auto is_stale = [&](const std::string& owner) { return run.query.stale_owners.contains(owner); };
-  const std::string& date = run.batch.business_date;
-  return later.query.state == QueryState::kReleased && later.batch.business_date >= date &&
-         (date.empty() || later.batch.business_date > date || later.query.arguments == run.query.arguments) &&
+  return later.query.state == QueryState::kReleased && later.batch.business_date >= run.batch.business_date &&
          std::ranges::all_of(later.query.absent_owners, is_absent) &&
          std::ranges::all_of(later.query.stale_owners,
                              [&](const std::string& owner) { return is_absent(owner) || is_stale(owner); });
 }
 
-// Of `batches`, which are finished and in the log's order, those with a released or failed query that fewer
-// than `kept_count` later runs supersede.
+// Whether the `later_runs` that supersede `run` have `kept_count` distinct business dates. Each run without a
+// business date counts separately.
+bool IsRunExpired(const ReportRun& run, const std::vector<ReportRun>& later_runs, size_t kept_count) {
+  std::set<std::string> dates;
+  size_t later_count = 0;
+  for (const ReportRun& later : later_runs) {
+    if (later_count >= kept_count) break;
+    const std::string& date = later.batch.business_date;
+    if (SupersedesRun(later, run) && (date.empty() || dates.insert(date).second)) ++later_count;
+  }
+  return later_count >= kept_count;
+}
+
+// Of `batches`, which are finished and in the log's order, those with a released or failed query that is not
+// expired.
 std::set<uint64_t> ListKeptLogIndexes(const std::vector<BatchStatus>& batches, size_t kept_count) {
-  using ReportKey = std::tuple<std::string, std::string, bool>;  // submitter, query name, whether it has rows
+  // The submitter, the query name, the arguments, and whether the recipient gets rows.
+  using ReportKey = std::tuple<std::string, std::string, QueryArguments, bool>;
   std::map<ReportKey, std::vector<ReportRun>> runs_by_report;
   std::set<uint64_t> kept_indexes;
   for (const BatchStatus& batch : std::views::reverse(batches)) {
     for (const QueryStatus& query : batch.queries) {
       if (query.state != QueryState::kReleased && query.state != QueryState::kFailed) continue;
       const ReportRun run{batch, query};
-      auto& later_runs = runs_by_report[{batch.submitter, query.name, query.feedback_recipients.empty()}];
-      size_t later_count = 0;
-      for (auto later = later_runs.begin(); later != later_runs.end() && later_count < kept_count; ++later)
-        later_count += SupersedesRun(*later, run) ? 1 : 0;
-      if (later_count < kept_count) kept_indexes.insert(batch.log_index);
+      auto& later_runs = runs_by_report[{batch.submitter, query.name,
+                                         RemoveBusinessDateArgument(query.arguments, batch.business_date),
+                                         query.feedback_recipients.empty()}];
+      if (!IsRunExpired(run, later_runs, kept_count)) kept_indexes.insert(batch.log_index);
       later_runs.push_back(run);
     }
   }
@@ -127,7 +139,7 @@ void AddPurgeCommand(CLI::App& app) {
   CLI::Option* ids = command.add_option("batch-ids", options.batch_ids, "Finished batches")->type_name("ID");
   command
       .add_option("--keep-last", options.kept_count,
-                  "Keep this many of each report's latest answers, and purge the other batches")
+                  "Keep each report's answers for this many business dates, and purge the other batches")
       ->type_name("COUNT")
       ->excludes(ids);
   command.add_option("--keep-days", options.min_age_days, "Purge all but the batches of this many days")

@@ -2,13 +2,14 @@
 
 import psycopg
 
+import punctual_owners
 from feedback_support import TOTAL_ROWS, TOTAL_SQL, approve_report, release_feedback, start_register
 from punctual_owners import DATES, OWNERS, check_answer_table, deliver_table, start_owners
-from support import Federation, check_condition, check_rows, check_success, is_refusal
+from support import CommandResult, Federation, check_condition, check_rows, check_success, is_refusal
 
 
-def check_purge(federation: Federation, expected_ids: list[str], *options: str) -> None:
-    result = check_success(federation.run_command("purge", "--keep-last=1", *options), "`purge`")
+def check_purge(federation: Federation, expected_ids: list[str], *options: str, kept_count: int = 1) -> None:
+    result = check_success(federation.run_command("purge", "--keep-last", kept_count, *options), "`purge`")
     check_condition(result.stdout.split()[2::3] == expected_ids, f"the purge of {expected_ids}", result)
 
 
@@ -96,3 +97,45 @@ def case_only_equivalent_answers_count(federation: Federation) -> None:
     check_purge(federation, [])
     run_batch("again", DATES[1])
     check_purge(federation, ["night", "partial", "earlier"])
+
+
+def run_template(federation: Federation, batch_id: str, date: str, factor: int) -> CommandResult:
+    options = [f"--batch-id={batch_id}", f"--as-of={date}", f"--param=factor={factor}"]
+    return federation.run_query("scaled.sql", *options)
+
+
+def start_template(federation: Federation) -> None:
+    start_owners(federation)
+    template = """-- param $factor INTEGER BETWEEN 1 AND 900
+-- param $as_of DATE BETWEEN '2026-01-01' AND '2026-12-31'
+SELECT (sum(amount) * $factor)::SMALLINT AS total, $as_of AS report_date FROM loans"""
+    punctual_owners.approve_report(federation, "scaled", template, "--allow-changed-inputs")
+
+
+def case_arguments_count_separately(federation: Federation) -> None:
+    """An answer for one argument supersedes none for another, whose later run has failed."""
+    start_template(federation)
+    for factor in (1, 20):
+        check_success(run_template(federation, f"first-{factor}", DATES[0], factor), "`run`")
+    deliver_table(federation, "loans", OWNERS, date=DATES[1], factor=2)
+    result = run_template(federation, "second-20", DATES[1], 20)
+    check_condition(is_refusal(result, "out of range"), "an overflow", result)
+    for factor in (1, 2):
+        check_success(run_template(federation, f"second-{factor}", DATES[1], factor), "`run`")
+    check_purge(federation, [], kept_count=2)
+    check_purge(federation, ["first-1"])
+    check_rows(federation.run_command("fetch", "first-20", "--format=csv"), [["22200", DATES[0]]])
+
+
+def case_reruns_count_as_one_date(federation: Federation) -> None:
+    """`--keep-last 2` keeps two business dates, although the latest has two runs."""
+    start_template(federation)
+    check_success(run_template(federation, "first", DATES[0], 1), "`run`")
+    deliver_table(federation, "loans", OWNERS, date=DATES[1], factor=2)
+    for batch_id in ("second", "second-again"):
+        check_success(run_template(federation, batch_id, DATES[1], 1), "`run`")
+    check_purge(federation, [], kept_count=2)
+    deliver_table(federation, "loans", OWNERS, date="2026-02-04", factor=3)
+    check_success(run_template(federation, "third", "2026-02-04", 1), "`run`")
+    check_purge(federation, ["first", "second"], kept_count=2)
+    check_rows(federation.run_command("fetch", "second-again", "--format=csv"), [["2220", DATES[1]]])

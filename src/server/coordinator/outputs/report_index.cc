@@ -7,6 +7,7 @@
 #include "log/approval_rules.h"
 #include "log/controlled_inputs.h"
 #include "log/reruns.h"
+#include "server/api/report_arguments.h"
 
 namespace tercet {
 namespace {
@@ -29,16 +30,12 @@ struct ReportRuns {
 };
 
 DatedAnswer MakeDatedAnswer(const BatchStatus& status, const BatchQuery& query) {
-  DatedAnswer answer{.business_date = status.business_date,
-                     .arguments = query.arguments,
-                     .batch_id = status.batch_id,
-                     .exact_batch_id = status.GetExactId(),
-                     .absent_owners = query.absent_owners,
-                     .template_id = query.template_id};
-  std::erase_if(answer.arguments, [&](const auto& argument) {
-    return argument.first == "as_of" && argument.second == status.business_date;
-  });
-  return answer;
+  return {.business_date = status.business_date,
+          .arguments = RemoveBusinessDateArgument(query.arguments, status.business_date),
+          .batch_id = status.batch_id,
+          .exact_batch_id = status.GetExactId(),
+          .absent_owners = query.absent_owners,
+          .template_id = query.template_id};
 }
 
 // std::nullopt if the last attempt of `query` has no committed output.
