@@ -34,6 +34,14 @@ class DepositsTest : public testing::TestWithParam<size_t> {
     cluster_.UseLog(kOwner, [&](QueryLog& log) { log.DepositRecord(record, kLogTestTimeout); });
   }
 
+  // `holder` must be stopped.
+  void StoreDeposit(size_t holder, const Statement& deposit) {
+    LogStore store(cluster_.GetDirectory(holder));
+    LogMetadata metadata = store.GetMetadata();
+    AddDeposit(metadata.deposits, deposit);
+    store.WriteUpdate(store.GetLastPosition().index, {}, metadata);
+  }
+
   bool IsApproved(size_t node, const std::string& name) {
     bool is_approved = false;
     cluster_.UseLog(node, [&](QueryLog& log) {
@@ -97,10 +105,7 @@ TEST_F(DepositsTest, HoldsBackBatchesWhileTheSequencerLacksItsCa) {
   for (const size_t holder : {1, 2}) {
     cluster_.StopNode(holder);
     cluster_.AddTrustStore(holder, rotated_network.GetTrustStore());
-    LogStore store(cluster_.GetDirectory(holder));
-    LogMetadata metadata = store.GetMetadata();
-    AddDeposit(metadata.deposits, deposit);
-    store.WriteUpdate(store.GetLastPosition().index, {}, metadata);
+    StoreDeposit(holder, deposit);
   }
   for (const size_t node : {1, 2, 0}) cluster_.StartNode(node);
   SnapshotRecord snapshot{.snapshot_id = "unaffected"};
@@ -149,6 +154,21 @@ TEST_F(DepositsTest, LaterApprovalOfOneQueryLeavesTheOtherRevoked) {
   EXPECT_FALSE(IsApproved(kOwner, "second"));
 }
 
+TEST_F(DepositsTest, UnseenLaterApprovalOfOneQueryLeavesTheOtherRevoked) {
+  RevocationRecord record = kRevocation;
+  cluster_.UseLog(kOwner, [&](QueryLog& log) { record.base_index = log.GetIndex(); });
+  const Statement deposit = cluster_.SignRecord(kOwner, record);
+  ApproveQuery("first", 3);
+  // The state of holders that stored the deposit before they received the approval.
+  for (const size_t node : {0, 1, 2}) cluster_.StopNode(node);
+  for (const size_t holder : {1, 2}) StoreDeposit(holder, deposit);
+  for (const size_t node : {1, 2, 0}) cluster_.StartNode(node);
+  ApproveQuery("other", 1, /*node=*/1);
+  EXPECT_TRUE(IsApproved(1, "first"));
+  EXPECT_FALSE(IsApproved(1, "second"));
+  EXPECT_TRUE(WaitUntil([&] { return CountDeposits(1) + CountDeposits(2) == 0; }));
+}
+
 TEST_F(DepositsTest, IsNotConfirmedIfAnUnseenApprovalOutranksIt) {
   RevocationRecord record = kRevocation;
   cluster_.UseLog(kOwner, [&](QueryLog& log) { record.base_index = log.GetIndex(); });
@@ -161,6 +181,7 @@ TEST_F(DepositsTest, IsNotConfirmedIfAnUnseenApprovalOutranksIt) {
   cluster_.StartNode(0);
   cluster_.UseLog(kOwner, [](QueryLog& log) { log.CatchUp(kLogTestTimeout); });
   EXPECT_FALSE(IsApproved(kOwner, "first"));
+  EXPECT_FALSE(IsApproved(kOwner, "second"));
 }
 
 TEST_F(DepositsTest, NeedsTwoParties) {
