@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <atomic>
 #include <thread>
 
@@ -55,6 +56,14 @@ constexpr std::chrono::seconds kFailureExchangeInterval{5};
 // it neither stores a snapshot on too few workers nor overlooks one's files.
 constexpr int kStartupHeartbeatCount = 4;
 
+// A refused worker counts while it sends heartbeats: restarting it ends the refusal, whereas the replacement
+// of a party is irreversible.
+bool HasPresentWorkers(const RuntimeCoordinator& runtime) {
+  return std::ranges::any_of(runtime.ListWorkers(), [](const WorkerStatus& worker) {
+    return worker.is_live || !worker.refusal.empty();
+  });
+}
+
 LogContext MakeLogContext(Transport& transport, const Federation& federation, const NodeOptions& options,
                           const PolicySource& policy_source, std::function<bool()> has_live_workers) {
   LogCall call = [&](const std::string& organization, const MessageType& type, const nlohmann::json& request,
@@ -102,7 +111,7 @@ class Coordinator : public Node {
         has_lease_(options.has_lease),
         transport_(std::move(transport_options)),
         log_(MakeLogContext(transport_, federation_, options, policy_source,
-                            [this] { return !context_.ListLiveWorkers().empty(); }),
+                            [this] { return HasPresentWorkers(context_.runtime); }),
              config.state_directory / "log"),
         runtime_(std::make_unique<RuntimeCoordinator>(
             transport_, federation_,

@@ -8,13 +8,18 @@ from pathlib import Path
 
 from feedback_support import (
     FEEDBACK_SQL,
+    STANDBY_KEYS,
+    TOTAL_ROWS,
+    TOTAL_SQL,
     approve_report,
     load_loans,
     release_feedback,
     start_nodes,
+    start_register,
+    wait_for_event,
     write_policy,
 )
-from support import EXECUTABLE, Federation, check_condition, check_success, wait_until
+from support import EXECUTABLE, Federation, check_condition, check_rows, check_success, wait_until
 
 
 @contextmanager
@@ -34,6 +39,12 @@ def wait_for_diagnosis(federation: Federation, pattern: str) -> None:
     check_condition(wait_until(has_diagnosis, 60), f"a diagnosis that matches {pattern}", "none")
 
 
+def set_key(federation: Federation, directory: Path) -> None:
+    key_path = federation.directory / federation.write_file("master.key", "ab" * 32)
+    key_path.chmod(0o600)
+    check_success(federation.run_command("set-key", directory, "--key-file", key_path), "`set-key`")
+
+
 def case_retired_worker_returns_without_key(federation: Federation) -> None:
     """It stores no rows or shares, `doctor` names the cause, and it joins once it has the key."""
     write_policy(federation)
@@ -42,9 +53,7 @@ def case_retired_worker_returns_without_key(federation: Federation) -> None:
     federation.control_nodes("kill", "b/worker2")
     check_success(federation.run_command("retire-worker", "worker2", organization="b"), "`retire-worker`")
     shutil.copytree(directory, machine_directory, ignore=shutil.ignore_patterns("state"))
-    key_path = federation.directory / federation.write_file("master.key", "ab" * 32)
-    key_path.chmod(0o600)
-    check_success(federation.run_command("set-key", directory, "--key-file", key_path), "`set-key`")
+    set_key(federation, directory)
     federation.control_nodes("restart", "b/coordinator", "b/worker1")
     federation.wait_until_healthy("b")
 
@@ -78,3 +87,19 @@ def case_worker_of_another_build(federation: Federation) -> None:
         wait_for_diagnosis(federation, r"runs version 9\S+, not \S+, so it gets no work")
     federation.control_nodes("restart", "b/worker2")
     federation.wait_until_healthy("b")
+
+
+def case_party_with_only_refused_workers(federation: Federation) -> None:
+    """The party is not replaced while its only worker is refused for longer than the replacement timeout."""
+    write_policy(federation, "abcde", STANDBY_KEYS)
+    start_register(federation)
+    approve_report(federation, "total", TOTAL_SQL)
+    wait_for_event(federation, "e/coordinator", "standby_party_ready")
+    set_key(federation, federation.state_directory / "b")
+    federation.control_nodes("restart", "b/coordinator")
+    wait_for_event(federation, "b/coordinator", "worker_refused")
+    log_path = federation.state_directory / "a/coordinator.log"
+    is_replaced = wait_until(lambda: "event=party_replaced" in log_path.read_text(), 18)
+    check_condition(not is_replaced, "no replacement", log_path.read_text())
+    federation.control_nodes("restart", "b/worker1")
+    check_rows(federation.run_query("total.sql"), TOTAL_ROWS)
