@@ -37,11 +37,26 @@ bool HasExplicitKeysOrNoHaving(const json* select) {
   return select->at("aggregate_handling") != "FORCE_AGGREGATES" || select->at("having").is_null();
 }
 
+// A negative offset can start a frame after its end, where DuckDB's count(*) is negative.
+bool HasAllowedOffsets(const json* window) {
+  const auto is_allowed = [&](const std::string& bound) {
+    const std::string kind = window->at(bound);
+    if (!kind.starts_with("EXPR_") || kind.ends_with("_RANGE")) return true;
+    const json offset = window->value(json::json_pointer("/" + bound + "_expr/value/value"), json());
+    return offset.is_number_unsigned();
+  };
+  const bool is_count = ConvertToLowerCase(window->value("function_name", "")).starts_with("count");
+  return !is_count || (is_allowed("start") && is_allowed("end"));
+}
+
 bool IsAllowedSyntax(const json& tree) {
+  // DuckDB 1.5.1 returns uninitialized values for TRY in a conditional branch.
+  if (HasNode(tree, "type", "OPERATOR_TRY")) return false;
   // The call of a table function is a node of class FUNCTION too.
   return !HasNode(tree, "type", "SHOW_REF") && !HasNode(tree, "type", "VALUE_PARAMETER") &&
          std::ranges::all_of(ListNodes(tree, "class", "FUNCTION"), IsAllowedCall) &&
          std::ranges::all_of(ListNodes(tree, "class", "WINDOW"), IsAllowedCall) &&
+         std::ranges::all_of(ListNodes(tree, "class", "WINDOW"), HasAllowedOffsets) &&
          std::ranges::all_of(ListNodes(tree, "type", "SELECT_NODE"), HasExplicitKeysOrNoHaving);
 }
 

@@ -115,3 +115,27 @@ def case_moments_of_many_columns(federation: Federation) -> None:
     with open_report(federation, f"SELECT {columns} FROM loans") as connection:
         rows = execute_sql(connection, "SELECT avg(COLUMNS('^c')), stddev(COLUMNS('^c')) FROM answers.report")
     check_condition(isinstance(rows, list) and len(rows[0]) == 240, "one row of 240 values", rows)
+
+
+def case_forms_that_duckdb_answers_wrongly(federation: Federation) -> None:
+    """TRY in a branch, and a count over a frame with a negative offset, are never evaluated as written."""
+    count_sql = """SELECT min(c) FROM (SELECT count(*) OVER (ORDER BY id ROWS BETWEEN {}) AS c
+                   FROM answers.report WHERE code COLLATE "C" > '')"""
+    with open_report(federation, "SELECT id, if(id = 7, 'x', id::VARCHAR) AS code FROM loans") as connection:
+        for sql in (
+            "SELECT CASE WHEN id < 5 THEN TRY(code::INTEGER) END FROM answers.report",
+            "SELECT coalesce(nullif(id % 4, 0), TRY(code::INTEGER)) FROM answers.report",
+            count_sql.format("3 - id PRECEDING AND CURRENT ROW"),
+            count_sql.format("CURRENT ROW AND -3 FOLLOWING"),
+        ):
+            check_error(execute_sql(connection, sql), "0A000")
+        check_sql(connection, count_sql.format("2 PRECEDING AND 1 FOLLOWING"), None, [(2,)])
+
+
+def case_ties_of_ordered_aggregates(federation: Federation) -> None:
+    """Ties of an aggregate's own order keep the order of the report."""
+    with open_report(federation, "SELECT id FROM loans ORDER BY id DESC") as connection:
+        sql = (
+            "SELECT string_agg(id, '' ORDER BY business_date), arg_max(id, business_date) FROM answers.report"
+        )
+        check_sql(connection, sql, None, [("9876543210", 9)])

@@ -26,3 +26,17 @@ def case_second_answer_on_repeated_rows(federation: Federation) -> None:
     federation.load_table("b", "loans", privacy.LOAN_ROWS)
     federation.load_table("a", "registry", "SELECT range AS customer FROM range(10)")
     check_rows(federation.run_query(query_file), [["58180"]])
+
+
+def case_other_argument_on_repeated_rows(federation: Federation) -> None:
+    """If an owner delivers the same rows again, another argument of a template does not isolate a row."""
+    privacy.start_loans(federation)
+    query_file = federation.write_query(
+        "-- param $end BIGINT BETWEEN 1100 AND 2000\nSELECT sum(amount) FROM loans WHERE amount < $end"
+    )
+    with federation.use_default_terms():
+        federation.approve_query(query_file, ["b"])
+    check_rows(federation.run_query(query_file, "--param=end=1500"), [["624750"]])
+    federation.load_table("b", "loans", privacy.LOAN_ROWS)
+    result = federation.run_query(query_file, "--param=end=1501")
+    check_condition(result.exit_code == 1, "a refusal of the second answer", result)
