@@ -23,7 +23,7 @@ The claim is about a recipient that knows the query, its own and the public tabl
   a row adds nothing exactly if the column is 0 or NULL. Whatever follows the aggregate reads only these totals.
   Whether a sum is NULL depends on one more cell, the rows in which its argument is not.
   A distinct count is a sum over customers instead. So is every other count, and the guard tests their sums and differences per customer.
-- **Each cell total has two customers, or none.** The guard tests the group, each cell, and in each cell the rows in which a summed column, or any sum or difference of them, is not 0. Beside a count, it also tests a flag against 1 and the ends of its domain.
+- **Each cell total has two customers, or none.** The guard tests the group, each cell, and in each cell the rows in which a summed column, or any sum or difference of them, is not 0. Beside a count, it also tests a flag against 1 and the ends of its domain, against the condition of each count, and the sums and differences of flags against 1 and -1. [Bug 862](bugs/bug_862_flag_beside_two_counts.md) is the gap that remains.
   Otherwise the whole answer is withheld. Exchanging part of an amount between those two customers changes no output beyond the last bits of a DOUBLE sum, so neither value follows.
 - **Counts may have a small cell that no combination isolates.** A linear combination of counts gives each cell a weight: a constant, plus a coefficient for each condition that holds. Two cells that differ in one condition cannot both have the weight 0 unless its coefficient is 0.
   If each condition that varies in the group has such a pair of cells with two customers each, every combination includes one of those, or weighs all rows alike.

@@ -11,5 +11,5 @@
 | Make a distinct count beside another count detail | `count(*), count(DISTINCT customer)` by a category is a plain report |
 | Also test a distinct count that is only a minimum in `HAVING` | The remedy for a withheld answer would withhold it. Such a minimum shows only that a group is small |
 
-- **Cost.** One more grouping by the key: 3.3 GB instead of 0.39 GB on the example's loans. Carrying the loan's ID through it took 30 GB, so only identifiers with no more values than the key are. A group with exactly one repeated customer withholds the answer. A distinct count among more than 4 counts and averages is detail.
+- **Cost.** One more grouping by the key: 3.3 GB instead of 0.39 GB on the example's loans. Carrying the loan's ID through it took 30 GB, so only identifiers with no more values than the key are. A group with exactly one repeated customer withholds the answer. A distinct count among more than 5 counts and averages is detail ([bug 869](bug_869_distinct_count_among_many.md)).
 - **Tests.** `guarded_lookups_and_counts.distinct_count_marks_repeated_customer`, `AggregateGuardTest.NoDistinctCountMarksACustomer`.

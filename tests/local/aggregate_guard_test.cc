@@ -92,7 +92,7 @@ TEST(AggregateGuardTest, PlainReportsAreReleased) {
       {kReleased, "SELECT currency, sum(amount), avg(fee) FROM loans GROUP BY 1"},
       {kReleased, "SELECT currency, count(*), avg(fee) FROM loans WHERE fee IS NOT NULL GROUP BY 1"},
       {kReleased, "SELECT month(opened), currency, avg(amount) FROM loans WHERE serial < 59 GROUP BY ALL"},
-      {kReleased, "SELECT sum(amount), sum(fee), avg(rest), avg(serial) FROM loans"},
+      {kReleased, "SELECT sum(amount), sum(fee), avg(rest), avg(currency) FROM loans"},
       {kReleased, "SELECT sum(amount / 1000), avg(coalesce(fee, 0)), sum(-rest) FROM loans"},
       {kReleased, "SELECT sum(amount) FROM loans WHERE amount BETWEEN 110 AND 150 AND currency IN (0, 1)"},
       {kReleased, "SELECT sum(amount) FROM loans WHERE (fee IS NULL OR fee > 9) AND opened > '2026-01-09'"},
@@ -241,6 +241,8 @@ TEST(AggregateGuardTest, NoNullMarksAGroup) {
   CheckAtOneOwnerAndOnShares({
       {kWithheld, "SELECT currency, count(*), avg(fee) FROM loans GROUP BY 1"},
       {kWithheld, "SELECT currency, avg(amount), avg(fee) FROM loans GROUP BY 1"},
+      // Every other fee is `serial` + 1, so the sums and the divisor give the serial of loan 7.
+      {kWithheld, "SELECT sum(amount), sum(fee), avg(rest), avg(serial) FROM loans"},
       {kWithheld, "SELECT count(*), avg(if(currency = 1, fee, 0)) FROM loans"},
       {kWithheld, "SELECT count(*), avg((fee > 30)::INTEGER) FROM loans"},
       {kReleased, "SELECT currency, count(*), avg(coalesce(fee, 0)) FROM loans GROUP BY 1"},
@@ -265,7 +267,10 @@ TEST(AggregateGuardTest, NoDistinctCountMarksACustomer) {
       // Only customer 0 has loans on both sides.
       {kWithheld, "SELECT " + distinct + ", " + distinct + " FILTER (serial < 10), " + distinct +
                       " FILTER (serial >= 10) FROM loans WHERE serial <= 20"},
-      {kDetail, "SELECT " + distinct + ", count(*), count(fee), count(paid), count(guarantor) FROM loans"},
+      {kWithheld, "SELECT " + distinct + ", count(*), count(fee), count(paid), count(guarantor) FROM loans"},
+      {kDetail, "SELECT " + distinct +
+                    ", count(*), count(fee), count(paid), count(guarantor), "
+                    "count_if(serial < 9) FROM loans"},
   };
   for (const std::string count : {"count(*)", "avg(amount)", "sum(2)", "count(DISTINCT id)"}) {
     const std::string sql =

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <limits>
+#include <map>
+#include <set>
 #include <span>
 
 #include "common/error.h"
@@ -134,6 +136,50 @@ class AggregateBuilder {
   std::vector<PlanColumn> columns_;
 };
 
+// Whether no linear combination of counts can isolate small cells. The rows of `totals` are the cells, with
+// the `results` of the counts' conditions. The argument is that of CellCounter::TestCountCells: each
+// condition has one result in the group, or alone separates two large cells.
+ExpressionPtr TestCountsIsolateNoCell(const std::vector<ExpressionPtr>& results,
+                                      const ExpressionPtr& cell_size, uint64_t min_count,
+                                      AggregateBuilder& totals) {
+  // With more conditions, only the cell that satisfies all of them is compared with its neighbors.
+  constexpr size_t kMaxEnumeratedCount = 6;
+  const auto has_cell = [&](std::vector<ExpressionPtr> conjuncts, uint64_t min_size) {
+    conjuncts.push_back(CompareCount(Function::kGreaterEqual, cell_size, min_size));
+    const AggregateCall call{.function = Function::kCountStar,
+                             .filter = MakeConjunction(std::move(conjuncts))};
+    return CompareCount(Function::kGreater, totals.AddCall(call, kBigintType), 0);
+  };
+  const auto negate = [](const ExpressionPtr& test) { return MakePredicate(Function::kNot, {test}); };
+  std::map<std::set<size_t>, ExpressionPtr> large_cell_tests;  // by the indexes of the false results
+  const auto is_large = [&](const std::set<size_t>& false_indexes) {
+    ExpressionPtr& test = large_cell_tests[false_indexes];
+    if (test) return test;
+    std::vector<ExpressionPtr> conjuncts = results;
+    for (const size_t index : false_indexes) conjuncts[index] = negate(results[index]);
+    return test = has_cell(std::move(conjuncts), min_count);
+  };
+  std::vector<std::set<size_t>> cells = {{}};
+  for (size_t index = 0; index < results.size() && results.size() <= kMaxEnumeratedCount; ++index) {
+    for (std::set<size_t> cell : std::vector(cells)) {
+      cell.insert(index);
+      cells.push_back(std::move(cell));
+    }
+  }
+  std::vector<ExpressionPtr> tests = {has_cell({}, min_count)};
+  for (size_t index = 0; index < results.size(); ++index) {
+    std::vector<ExpressionPtr> alternatives = {negate(has_cell({results[index]}, 1)),
+                                               negate(has_cell({negate(results[index])}, 1))};
+    for (const std::set<size_t>& cell : cells) {
+      std::set<size_t> neighbor = cell;
+      if (neighbor.insert(index).second)
+        alternatives.push_back(MakeConjunction({is_large(cell), is_large(neighbor)}));
+    }
+    tests.push_back(MakePredicate(Function::kOr, std::move(alternatives)));
+  }
+  return MakeConjunction(std::move(tests));
+}
+
 std::vector<PlanPtr> ListRuledScans(const PlanPtr& plan, const Federation& federation) {
   std::vector<PlanPtr> scans = ListNodes(plan);
   std::erase_if(scans, [&](const PlanPtr& node) {
@@ -175,6 +221,8 @@ class RuleRewriter {
   struct CellTests {
     std::vector<ExpressionPtr> predicates;
     std::vector<ExpressionPtr> contributions;
+    // Whether a small cell passes if no combination of counts isolates it. There is one contribution then.
+    bool admits_harmless_cells = false;
   };
 
   const TableDefinition& GetTable(const PlanPtr& scan) const {
@@ -356,6 +404,8 @@ class RuleRewriter {
     add_test(ListContributorPredicates(aggregate, use), MakeBoolean(true));
     for (const Division& division : totals.divisions)
       add_test(division.predicates, division.MakeContribution());
+    if (const std::optional<Division>& counts = totals.null_counts)
+      tests.push_back({counts->predicates, {counts->MakeContribution()}, counts->predicates.size() > 1});
     return tests;
   }
 
@@ -367,6 +417,7 @@ class RuleRewriter {
     AggregateBuilder contributors(groups, next_id_);
     AggregateBuilder cells(contributors.ListFirstOutputs(groups.size() - 1), next_id_);
     std::vector<ExpressionPtr> is_small;
+    ExpressionPtr count;
     for (const ExpressionPtr& contribution : tests.contributions) {
       AggregateCall call{Function::kCount, {contributors.ListFirstOutputs(groups.size()).back()}};
       if (!IsConstant(contribution, 1)) {
@@ -374,7 +425,7 @@ class RuleRewriter {
             contributors.AddCall({.function = Function::kCountStar, .filter = contribution}, kBigintType);
         call.filter = CompareCount(Function::kGreater, row_count, 0);
       }
-      const ExpressionPtr count = cells.AddCall(std::move(call), kBigintType);
+      count = cells.AddCall(std::move(call), kBigintType);
       is_small.push_back(
           MakeConjunction({CompareCount(Function::kGreater, count, 0),
                            CompareCount(Function::kLess, count, GetMinBranchCount(use.rule))}));
@@ -384,8 +435,15 @@ class RuleRewriter {
         {.function = Function::kCountStar,
          .filter = is_small.size() == 1 ? is_small[0] : MakePredicate(Function::kOr, is_small)},
         kBigintType);
-    return MakeFilter(totals.BuildNode(cells.BuildNode(contributors.BuildNode(input))),
-                      CompareCount(Function::kEqual, small_count, 0));
+    ExpressionPtr is_released = CompareCount(Function::kEqual, small_count, 0);
+    if (tests.admits_harmless_cells) {
+      std::vector<ExpressionPtr> results = cells.ListFirstOutputs(groups.size() - 1);
+      results.erase(results.begin(), results.begin() + static_cast<ptrdiff_t>(group_count));
+      is_released = MakePredicate(
+          Function::kOr,
+          {is_released, TestCountsIsolateNoCell(results, count, GetMinBranchCount(use.rule), totals)});
+    }
+    return MakeFilter(totals.BuildNode(cells.BuildNode(contributors.BuildNode(input))), is_released);
   }
 
   // The first `group_count` columns of both plans are the groups.

@@ -1,6 +1,8 @@
 #include "compiler/import/rule_totals.h"
 
 #include <algorithm>
+#include <cmath>
+#include <map>
 #include <set>
 
 #include "common/error.h"
@@ -113,12 +115,15 @@ class TermCollector {
   std::set<ExpressionPtr> visited_;  // definitions share their operands
 };
 
-void CheckInnerColumns(const ExposedRows& rows, const std::vector<Summand>& summands, const PlanPtr& scan,
-                       std::set<double>& factors);
+// By column, the constant factors that scale its terms below an inner aggregate or a union.
+using InnerFactors = std::map<ColumnId, std::set<double>>;
 
-// An inner aggregate or a union passes on only the result of `value`, an expression over its `input`.
-void CheckInnerValue(const ExpressionPtr& value, const PlanPtr& input, const PlanPtr& scan,
-                     std::set<double>& factors) {
+InnerFactors CheckInnerColumns(const ExposedRows& rows, const std::vector<Summand>& summands,
+                               const PlanPtr& scan);
+
+// An inner aggregate or a union passes on only the result of `value`, an expression over its `input`. Returns
+// the factors of its terms.
+std::set<double> CheckInnerValue(const ExpressionPtr& value, const PlanPtr& input, const PlanPtr& scan) {
   const ExposedRows rows = ExposeOperands(input, scan);
   const Summand summand = ParseSummand(value, rows.definitions);
   TermCollector collector(rows, summand);
@@ -127,16 +132,27 @@ void CheckInnerValue(const ExpressionPtr& value, const PlanPtr& input, const Pla
         "a constant or another table's column that is added to a value below an inner aggregate or a union; "
         "add it in the last aggregate, or to its result");
   }
+  for (Summand& term : collector.terms) term.factor *= summand.factor;
   collector.terms.push_back(summand);
-  for (const Summand& term : collector.terms) factors.insert(term.factor);
-  CheckInnerColumns(rows, collector.terms, scan, factors);
+  const InnerFactors inner_factors = CheckInnerColumns(rows, collector.terms, scan);
+  std::set<double> factors;
+  for (const Summand& term : collector.terms) {
+    if (term.value && IsColumn(term.value) && inner_factors.contains(term.value->column)) {
+      for (const double factor : inner_factors.at(term.value->column)) factors.insert(factor * term.factor);
+    } else {
+      factors.insert(term.factor);
+    }
+  }
+  std::erase_if(factors, [](double factor) { return !std::isnormal(factor); });
+  return factors.empty() ? std::set{1.0} : factors;
 }
 
-// Checks the columns of `rows.source` that are values of `summands`, and collects the `factors` within them.
-void CheckInnerColumns(const ExposedRows& rows, const std::vector<Summand>& summands, const PlanPtr& scan,
-                       std::set<double>& factors) {
+// Checks the columns of `rows.source` that are values of `summands`, and returns their factors.
+InnerFactors CheckInnerColumns(const ExposedRows& rows, const std::vector<Summand>& summands,
+                               const PlanPtr& scan) {
   const PlanPtr& source = rows.source;
   const ColumnSet columns = GetPlainColumns(ListValues(summands));
+  InnerFactors factors;
   for (const PlanPtr& input : source->inputs) {
     if (!ContainsNode(input, scan)) continue;
     Substitution values =
@@ -145,20 +161,57 @@ void CheckInnerColumns(const ExposedRows& rows, const std::vector<Summand>& summ
       if (!IsCount(call)) values[column.id] = call.arguments.front();
     }
     for (const auto& [column, value] : values) {
-      if (columns.contains(column)) CheckInnerValue(value, input, scan, factors);
+      if (columns.contains(column)) factors[column].merge(CheckInnerValue(value, input, scan));
     }
   }
+  return factors;
 }
 
-// The differences of `summands` are judged as the inner aggregate gives them, so it must scale all alike.
-void CheckInnerSummands(const ExposedRows& rows, const std::vector<Summand>& summands, const PlanPtr& scan) {
-  std::set<double> factors;
-  CheckInnerColumns(rows, summands, scan, factors);
-  if (factors.size() > 1 && ListValues(summands).size() > 1) {
-    throw UserError(
-        "several sums whose values have different constant factors below an inner aggregate or a union; "
-        "apply the "
-        "factor in the last aggregate, or to its result");
+// Whether all `values` are constant multiples of one sum that `rows.source` computes from a column of `scan`.
+bool AreProportional(const ExposedRows& rows, const std::vector<ExpressionPtr>& values, const PlanPtr& scan) {
+  if (rows.source->GetIf<Aggregate>() == nullptr) return false;
+  const ExposedRows inner_rows = ExposeOperands(rows.source->inputs[0], scan);
+  const ColumnSet columns = GetPlainColumns(values);
+  std::vector<Summand> arguments;
+  for (const auto& [call, column] : ListCalls(rows.source)) {
+    if (columns.contains(column.id) && call.function == kSum && !call.is_distinct)
+      arguments.push_back(ParseArgument(call, inner_rows.definitions));
+  }
+  return inner_rows.source == scan && arguments.size() == values.size() &&
+         std::ranges::all_of(arguments, [&](const Summand& argument) {
+           return argument.value && IsColumn(argument.value) && arguments[0].value &&
+                  AreEqual(argument.value, arguments[0].value) &&
+                  std::ranges::equal(argument.conditions, arguments[0].conditions, AreEqual);
+         });
+}
+
+// The recipient can divide a sum by an inner factor. Appends the sums and differences of `summands` without
+// their smallest `factors`, then without their second smallest, and so on.
+void AppendUnscaledDivisions(const std::vector<Summand>& summands, const InnerFactors& factors,
+                             std::vector<Division>& divisions) {
+  size_t max_factor_count = 0;
+  for (const auto& [column, column_factors] : factors)
+    max_factor_count = std::max(max_factor_count, column_factors.size());
+  for (size_t index = 0; index < max_factor_count; ++index) {
+    const auto get_factor = [&](const ExpressionPtr& value) {
+      if (!IsColumn(value) || !factors.contains(value->column)) return 1.0;
+      const std::set<double>& candidates = factors.at(value->column);
+      return *std::next(candidates.begin(), static_cast<ptrdiff_t>(std::min(index, candidates.size() - 1)));
+    };
+    std::set<double> selected_factors;
+    for (const ExpressionPtr& value : ListValues(summands)) selected_factors.insert(get_factor(value));
+    if (selected_factors.size() < 2) continue;
+    std::vector<Summand> unscaled = summands;
+    for (Summand& summand : unscaled) {
+      if (!summand.value) continue;
+      // At most 1, so that no product overflows.
+      const double scale = *selected_factors.begin() / get_factor(summand.value);
+      if (scale == 1) continue;
+      summand.value = MakeFunction(
+          kMultiply, {MakeCast(summand.value, kDoubleType), MakeConstant(scale, kDoubleType)}, kDoubleType);
+    }
+    std::ranges::copy_if(ListDivisions(unscaled), std::back_inserter(divisions),
+                         [](const Division& division) { return division.value_count > 1; });
   }
 }
 
@@ -171,6 +224,20 @@ ColumnSet ListColumnsWithoutNullTest(const ExposedRows& rows, const PlanPtr& sca
   for (const ColumnId column : rows.source == scan ? nullable_columns : GetColumns(rows.source))
     columns.erase(column);
   return columns;
+}
+
+// The division of the counts and divisors of `aggregate`, in which NULLs are conditions except those of
+// `untested_columns`. Empty if it has none.
+std::optional<Division> FindCountDivision(const Aggregate& aggregate, const ExposedRows& rows,
+                                          const ColumnSet& untested_columns) {
+  std::vector<Summand> counts;
+  for (const AggregateCall& call : aggregate.calls) {
+    if (call.function != kSum && call.function != kAvg && !IsCount(call)) continue;
+    std::ranges::copy_if(ListSummands(call, rows.definitions, untested_columns), std::back_inserter(counts),
+                         [](const Summand& summand) { return !summand.value; });
+  }
+  if (counts.empty()) return std::nullopt;
+  return ListDivisions(counts).front();
 }
 
 void AppendTermSums(const TermCollector& collector, std::vector<AggregateCall>& sums) {
@@ -187,21 +254,21 @@ void AppendTermSums(const TermCollector& collector, std::vector<AggregateCall>& 
 RuleTotals ListRuleTotals(const Aggregate& aggregate, const PlanPtr& input, const PlanPtr& scan,
                           const ColumnSet& nullable_columns) {
   const ExposedRows rows = ExposeOperands(input, scan);
-  const ColumnSet untested_columns = ListColumnsWithoutNullTest(rows, scan, nullable_columns);
   RuleTotals totals{rows.plan};
   std::vector<Summand> summands;
   std::vector<Summand> operands;
   for (const AggregateCall& call : aggregate.calls) {
     const bool is_sum = call.function == kSum || call.function == kAvg;
     if (is_sum || IsCount(call))
-      std::ranges::copy(ListSummands(call, rows.definitions, untested_columns), std::back_inserter(summands));
+      std::ranges::copy(ListSummands(call, rows.definitions, GetColumns(rows.plan)),
+                        std::back_inserter(summands));
     if (IsCount(call) || !IsNumberType(call.arguments.front()->type)) continue;
     const Summand argument = ParseArgument(call, rows.definitions);
     const TermCollector collector(rows, argument);
     std::ranges::copy(collector.terms, std::back_inserter(is_sum ? summands : operands));
     std::ranges::copy(collector.operands, std::back_inserter(operands));
     if (is_sum) AppendTermSums(collector, totals.term_sums);
-    if (!is_sum) CheckInnerSummands(rows, {argument}, scan);
+    if (!is_sum) CheckInnerColumns(rows, {argument}, scan);
   }
   std::erase_if(summands, [&](const Summand& summand) {
     return summand.value && (!IsNumberType(summand.value->type) ||
@@ -209,9 +276,17 @@ RuleTotals ListRuleTotals(const Aggregate& aggregate, const PlanPtr& input, cons
   });
   if (ListValues(summands).size() > kMaxValueCount || ListValues(operands).size() > kMaxValueCount)
     throw UserError("that many terms in the arguments of one aggregate; split the query");
-  CheckInnerSummands(rows, summands, scan);
-  for (const Summand& operand : operands) CheckInnerSummands(rows, {operand}, scan);
+  const InnerFactors factors = CheckInnerColumns(rows, summands, scan);
+  CheckInnerColumns(rows, operands, scan);
   totals.divisions = ListDivisions(summands);
+  if (!AreProportional(rows, ListValues(summands), scan))
+    AppendUnscaledDivisions(summands, factors, totals.divisions);
+  const std::optional<Division> counts =
+      FindCountDivision(aggregate, rows, ListColumnsWithoutNullTest(rows, scan, nullable_columns));
+  if (counts && counts->predicates.empty())
+    totals.divisions.push_back(*counts);
+  else if (counts && !std::ranges::equal(counts->predicates, totals.divisions.front().predicates, AreEqual))
+    totals.null_counts = counts;
   for (const Summand& operand : operands) totals.divisions.push_back(ListDivisions({operand}).front());
   return totals;
 }

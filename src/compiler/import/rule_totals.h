@@ -4,6 +4,7 @@
 //   sum(x), sum(y)                those of lineage/divisions.h
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "compiler/lineage/divisions.h"
@@ -14,10 +15,12 @@ struct RuleTotals {
   PlanPtr input;  // also outputs the columns that the other fields read
   std::vector<Division> divisions;
   std::vector<AggregateCall> term_sums;  // of the terms of each sum that is not plain
+  // The counts, if the NULLs of stored columns divide them further than in `divisions`.
+  std::optional<Division> null_counts;
 };
 
 // `input`, the input of `aggregate`, contains `scan`. Throws UserError, naming the cause, if it adds a known
-// term or has a factor that the aggregate cannot separate. The NULLs of `nullable_columns`, which are those
+// term that the aggregate cannot separate. The NULLs of `nullable_columns`, which are those
 // of `scan`, divide the counts.
 RuleTotals ListRuleTotals(const Aggregate& aggregate, const PlanPtr& input, const PlanPtr& scan,
                           const ColumnSet& nullable_columns = {});

@@ -97,7 +97,7 @@ PlanPtr JoinEntityCounts(const PlanPtr& plan, const std::vector<ExpressionPtr>& 
   }
   CellCounter counter(MakeNode(totals, {entities}, labels), entities, analyzer, next_id);
   const ExpressionPtr entity = MakeColumn(entities->columns[groups.size()]);
-  for (const Division& division : ListDivisions(weights)) {
+  for (const Division& division : ListDivisions(weights, kMaxCountsWithDistinct)) {
     if (division.value_count == 1 || !Intersects(GetColumns(division.amount), key_weight_columns)) continue;
     std::vector<ExpressionPtr> tests;
     for (const HiddenSource& source : sources)

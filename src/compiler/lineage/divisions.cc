@@ -87,8 +87,8 @@ ExpressionPtr AddTerms(const std::vector<Term>& terms, const std::vector<Express
 
 class DivisionLister {
  public:
-  explicit DivisionLister(const std::vector<Summand>& summands)
-      : summands_(summands), values_(ListValues(summands)) {}
+  DivisionLister(const std::vector<Summand>& summands, size_t max_combined_count)
+      : summands_(summands), values_(ListValues(summands)), max_combined_count_(max_combined_count) {}
 
   std::vector<Division> ListAll() {
     if (std::ranges::any_of(summands_, [](const Summand& summand) { return !summand.value; }))
@@ -100,7 +100,7 @@ class DivisionLister {
  private:
   // Extends `terms` by the values from `first_index` on. The first term is never subtracted.
   void AppendCombinations(const std::vector<Term>& terms, size_t first_index) {
-    if (terms.size() == 2 && values_.size() > kMaxCombinedValueCount) return;
+    if (terms.size() == 2 && values_.size() > max_combined_count_) return;
     for (size_t index = first_index; index < values_.size(); ++index) {
       for (const bool is_subtracted : {false, true}) {
         if (is_subtracted && terms.empty()) continue;
@@ -193,6 +193,7 @@ class DivisionLister {
 
   const std::vector<Summand>& summands_;
   const std::vector<ExpressionPtr> values_;
+  const size_t max_combined_count_;
   std::vector<Division> divisions_;
 };
 
@@ -220,8 +221,8 @@ std::vector<ExpressionPtr> ListValues(const std::vector<Summand>& summands) {
   return values;
 }
 
-std::vector<Division> ListDivisions(const std::vector<Summand>& summands) {
-  return DivisionLister(summands).ListAll();
+std::vector<Division> ListDivisions(const std::vector<Summand>& summands, size_t max_combined_count) {
+  return DivisionLister(summands, max_combined_count).ListAll();
 }
 
 }  // namespace tercet

@@ -13,6 +13,8 @@ namespace tercet {
 
 // The sums and differences of n values number (3^n - 1) / 2.
 inline constexpr size_t kMaxCombinedValueCount = 4;
+// The limit for the counts of an aggregate with a distinct count, whose differences are narrow integers.
+inline constexpr size_t kMaxCountsWithDistinct = 5;
 
 // The total of one amount. Each combination of the results of `predicates` is a *cell* with a total of its
 // own.
@@ -34,7 +36,8 @@ ExpressionPtr CombineConditions(const std::vector<ExpressionPtr>& conditions);
 std::vector<ExpressionPtr> ListValues(const std::vector<Summand>& summands);
 
 // One division for the counts among `summands`, and one for each sum or difference of their values. Of more
-// than kMaxCombinedValueCount values, it combines only two at a time.
-std::vector<Division> ListDivisions(const std::vector<Summand>& summands);
+// than `max_combined_count` values, it combines only two at a time.
+std::vector<Division> ListDivisions(const std::vector<Summand>& summands,
+                                    size_t max_combined_count = kMaxCombinedValueCount);
 
 }  // namespace tercet

@@ -74,3 +74,39 @@ def case_integer_flag_marks_single_row(federation: Federation) -> None:
         check_withheld(federation, f"SELECT {output} FROM exposures")
     rows = run_sql(federation, "SELECT count(*), sum(is_performing) FROM exposures WHERE sector = 'retail'")
     check_condition(rows == [["1198", "1198"]], "equal totals", rows)
+
+
+def start_staged_loans(federation: Federation) -> None:
+    """Each loan is in one of the stages 1 to 3, which have a flag each. Loan 7 of c alone is in stage 4."""
+    start_federation(
+        federation,
+        "CREATE TABLE loans (id BIGINT NOT NULL, stage INTEGER NOT NULL, is_stage1 INTEGER NOT NULL, "
+        "is_stage2 INTEGER NOT NULL, is_stage3 INTEGER NOT NULL);",
+        '[tables.loans]\nowners = ["b", "c"]\nkeys = [["id"]]\n',
+    )
+    flags = ", ".join(f"(stage = {stage})::INTEGER AS is_stage{stage}" for stage in (1, 2, 3))
+    for index, owner in enumerate("bc"):
+        select = f"SELECT 2 * i + {index} AS id, if(id = 7, 4, 1 + i % 3)::INTEGER AS stage, {flags}"
+        federation.load_table(owner, "loans", f"{select} FROM range(300) n(i)")
+
+
+def case_several_flags_mark_single_row(federation: Federation) -> None:
+    """Nor does a count beside several summed flags, or a conditional count beside one."""
+    start_staged_loans(federation)
+    for output in (
+        "count(*) - sum(is_stage1) - sum(is_stage2) - sum(is_stage3) FROM loans",
+        "count_if(stage NOT IN (2, 3)) - sum(is_stage1) FROM loans",
+        "count(*) - count_if(stage IN (2, 3)) - sum(is_stage1) FROM loans",
+        "sum(is_stage2) + count(*) - sum(stage) FROM loans WHERE is_stage3 = 0",
+    ):
+        check_withheld(federation, f"SELECT {output}")
+    sql = "SELECT count(*), count_if(stage = 3), sum(is_stage1), sum(is_stage2), sum(is_stage3) FROM loans"
+    rows = run_sql(federation, f"{sql} WHERE stage < 4")
+    check_condition(rows == [["599", "200", "199", "200", "200"]], "the totals of all stages", rows)
+
+
+def case_flag_beside_two_counts_marks_single_row(federation: Federation) -> None:
+    """Nor does a summed flag beside two conditional counts."""
+    start_staged_loans(federation)
+    counts = "count(*) - count_if(stage = 2) - count_if(stage = 3)"
+    check_withheld(federation, f"SELECT {counts} - sum(is_stage1) FROM loans")

@@ -173,6 +173,18 @@ def case_five_counts_are_an_aggregate(federation: Federation) -> None:
     )
 
 
+def case_distinct_count_among_five_counts(federation: Federation) -> None:
+    """So is a distinct count beside four other counts and averages."""
+    counts = "bank, count(*), avg(n0), avg(n1), avg(n2)"
+    check_report_is_released(federation, counts, f"{counts}, count(DISTINCT borrower)")
+
+
+def case_distinct_count_among_six_counts(federation: Federation) -> None:
+    """So is a distinct count beside five other counts."""
+    counts = "bank, count(*), " + ", ".join(f"count_if(kind = 'k{index}')" for index in range(4))
+    check_report_is_released(federation, counts, f"{counts}, count(DISTINCT borrower)")
+
+
 def case_exclusive_filters_exceed_cell_limit(federation: Federation) -> None:
     """Four sums under three mutually exclusive conditions are an aggregate."""
     control = "sum(amount), sum(n0) FILTER (kind = 'k0'), sum(n1) FILTER (kind = 'k1')"
