@@ -77,6 +77,9 @@ bool IsAllowedAggregate(const json* call) {
 bool IsAllowedWindowCall(const json& call, const json& input) {
   // DuckDB 1.5.1 streams such a window, and then repeats rows of a UNION ALL.
   if (call.at("partitions").empty() && HasNode(input, "type", "LOGICAL_UNION")) return false;
+  // It also repeats rows of an outer join under a streamed lead, or lag with a negative offset.
+  if (call.at("type") == "WINDOW_LEAD" || call.at("type") == "WINDOW_LAG")
+    return !call.at("partitions").empty() || !call.at("orders").empty();
   if (call.at("type") != "WINDOW_AGGREGATE") return true;
   const bool can_start_after_end = call.at("start").get<std::string>().starts_with("EXPR_FOLLOWING") ||
                                    call.at("end").get<std::string>().starts_with("EXPR_PRECEDING");

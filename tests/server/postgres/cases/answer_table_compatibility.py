@@ -139,3 +139,39 @@ def case_ties_of_ordered_aggregates(federation: Federation) -> None:
             "SELECT string_agg(id, '' ORDER BY business_date), arg_max(id, business_date) FROM answers.report"
         )
         check_sql(connection, sql, None, [("9876543210", 9)])
+
+
+def case_lead_over_outer_join(federation: Federation) -> None:
+    """lead() OVER () repeats no row of a calendar's LEFT JOIN."""
+    sql = """WITH RECURSIVE c(day) AS (SELECT DATE '2027-01-01'
+                                       UNION ALL SELECT day + 1 FROM c WHERE day < '2027-01-04')
+             SELECT count(*), sum(amount), count(next) >= 0
+             FROM (SELECT amount, lead(amount) OVER ({}) AS next
+                   FROM c LEFT JOIN answers.report r ON r.business_date = day AND r.id = 9)"""
+    with open_report(federation, "SELECT id, amount FROM loans ORDER BY id DESC") as connection:
+        for window in ("ORDER BY day", ""):
+            check_sql(connection, sql.format(window), None, [(4, 90, True)])
+
+
+def case_row_order_in_recursive_statement(federation: Federation) -> None:
+    """The order of the report holds through the left input of a join, also after WITH RECURSIVE."""
+    sql = """WITH {} s(x) AS (VALUES (1), (2))
+             SELECT string_agg(id, '') FROM answers.report LEFT JOIN s ON id = x"""
+    with open_report(federation, "SELECT id FROM loans ORDER BY id DESC") as connection:
+        for keyword in ("", "RECURSIVE"):
+            check_sql(connection, sql.format(keyword), None, [("9876543210",)])
+
+
+def case_limit_of_many_to_many_join(federation: Federation) -> None:
+    """LIMIT ends a join of 8 billion pairs before the limit on CPU time."""
+    start_loans(federation)
+    federation.approve_query(federation.write_file("report.sql", "SELECT id, amount FROM loans"), ["b"])
+    select = (
+        "SELECT range::INTEGER AS id, 0 AS amount, DATE '2027-01-01' AS due, 'x' AS name FROM range(90000)"
+    )
+    federation.load_table("b", "loans", select, "--as-of", DATES[0])
+    check_success(federation.run_command("run", "report.sql", "--as-of", DATES[0], "-o", "o"), "run")
+    with open_connection(federation) as connection:
+        sql = "SELECT a.id, b.id FROM answers.report a JOIN answers.report b USING (amount) LIMIT 10"
+        rows = execute_sql(connection, sql)
+    check_condition(isinstance(rows, list) and len(rows) == 10, "10 rows", rows)
