@@ -87,6 +87,19 @@ def case_equality_with_sign_of_zero(federation: Federation) -> None:
         check_rows(federation.run_approved_sql(sql, OWNERS), [["6000", *extremes]])
 
 
+def case_extremes_of_sign_of_zero(federation: Federation) -> None:
+    """An aggregate of a function of its group key sees both zeros."""
+    start_trades(federation)
+    for calls, extremes in (
+        ("min(signbit(profit)::INTEGER), max(signbit(profit)::INTEGER)", ["0", "1"]),
+        ("bool_and(signbit(profit)), bool_or(signbit(profit))", ["false", "true"]),
+        ("min(1 / profit), max(1 / profit)", ["-inf", "inf"]),
+        ("min(profit::VARCHAR), max(profit::VARCHAR)", ["-0.0", "0.0"]),
+    ):
+        sql = f"SELECT count(*), {calls} FROM trades GROUP BY profit"
+        check_rows(federation.run_approved_sql(sql, OWNERS), [["6000", *extremes]])
+
+
 def case_ordered_sign_of_zero(federation: Federation) -> None:
     """The order of a subquery decides which of the zeros in a group is first."""
     start_trades(federation)
@@ -107,3 +120,15 @@ def case_tie_breaker_between_zeros(federation: Federation) -> None:
                     SELECT profit, row_number() OVER (ORDER BY profit, bank, id {direction}) AS n
                     FROM trades)"""
         check_rows(federation.run_approved_sql(sql, OWNERS), [[positions]])
+
+
+def case_repeated_limit_between_zeros(federation: Federation) -> None:
+    """Two readers of a LIMIT whose rows tie on 0.0 and -0.0 see the same rows."""
+    start_trades(federation)
+    terms = ", ".join(
+        f"(SELECT count(*) FROM r WHERE {condition})"
+        for condition in ("signbit(profit)", "NOT signbit(profit)", "1 / profit < 0", "1 / profit > 0")
+    )
+    sql = f"""WITH r AS (SELECT profit FROM trades ORDER BY profit LIMIT 1001)
+              SELECT a + b, c + d, a - c FROM (SELECT {terms}) t(a, b, c, d)"""
+    check_rows(federation.run_approved_sql(sql, OWNERS), [["1001", "1001", "0"]])

@@ -51,7 +51,7 @@ PartialAggregate GroupRows(const PlanPtr& input, const AggregationRequirement& r
     if (measure.function == Function::kNone) continue;
     const bool is_constant_per_group = measure.function != Function::kSum &&
                                        ReadsOnly(measure.argument, group_columns) &&
-                                       !CanFail(measure.argument);
+                                       !CanFail(measure.argument) && !ObservesSignOfZero(measure.argument);
     result.values[placeholder] = is_constant_per_group ? measure.argument : builder.AddMeasure(measure);
   }
   result.plan = builder.Build(input, is_per_owner);
