@@ -1,6 +1,8 @@
 // What the compilation of a query holds in memory until its whole batch is compiled.
 #pragma once
 
+#include <map>
+
 #include "compiler/compiler.h"
 
 namespace tercet {
@@ -8,7 +10,8 @@ namespace tercet {
 struct CompilationSize {
   uint64_t constant_bytes = 0;   // see plan/constant_bytes.h
   uint64_t operation_count = 0;  // on shares
-  uint64_t gate_count = 0;       // of the distinct circuits
+  // By HashCircuit. The queries of a batch share equal circuits.
+  std::map<uint64_t, uint64_t> gate_counts;
 };
 
 // The query of CompileBatch for `query` alone. Sets `size`.

@@ -23,22 +23,23 @@
 #include "compiler/query_tiers.h"
 #include "compiler/search/plan_search.h"
 #include "compiler/search_results.h"
-#include "mpc/circuit_schedule.h"
+#include "mpc/circuit_pool.h"
 #include "plan/analysis/nan_sign.h"
 #include "plan/constant_bytes.h"
 
 namespace tercet {
 namespace {
 
-uint64_t CountGates(const Program& program) {
+std::map<uint64_t, uint64_t> CountGatesByCircuit(const Program& program) {
   std::set<const CircuitSchedule*> schedules;
-  uint64_t gate_count = 0;
+  std::map<uint64_t, uint64_t> gate_counts;
   for (const Operation& operation : program.operations) {
     const auto* circuit = std::get_if<operation::EvaluateCircuit>(&operation.parameters);
     if (circuit != nullptr && schedules.insert(circuit->schedule.get()).second)
-      gate_count += circuit->schedule->GetCircuit().gates.size();
+      gate_counts[HashCircuit(circuit->schedule->GetCircuit())] +=
+          circuit->schedule->GetCircuit().gates.size();
   }
-  return gate_count;
+  return gate_counts;
 }
 
 // Each thread holds the programs of two trials.
@@ -111,7 +112,7 @@ class BatchCompiler {
     return {
         .constant_bytes = database_.CountCachedBytes() + imported_bytes_.front() + CountConstantBytes(plan),
         .operation_count = std::max(plan.program.operations.size(), trial_program.operations.size()),
-        .gate_count = std::max(CountGates(plan.program), CountGates(trial_program))};
+        .gate_counts = CountGatesByCircuit(plan.program.operations.empty() ? trial_program : plan.program)};
   }
 
  private:

@@ -9,7 +9,7 @@
 
 #include "common/encoding.h"
 #include "common/error.h"
-#include "mpc/circuit_schedule.h"
+#include "mpc/circuit_pool.h"
 #include "mpc/operation_encoding.h"
 #include "mpc/planning/cached_values.h"
 #include "mpc/planning/known_values.h"
@@ -140,8 +140,8 @@ ValueId ProgramBuilder::AddCircuit(const std::string& name, const std::vector<Va
   std::shared_ptr<const CircuitSchedule>& schedule = state_->circuits[key + name];
   if (!schedule) {
     const auto imported = state_->imported_circuits.find(key + name);
-    schedule = imported != state_->imported_circuits.end() ? imported->second
-                                                           : std::make_shared<CircuitSchedule>(build());
+    schedule =
+        imported != state_->imported_circuits.end() ? imported->second : InternCircuit(key + name, build());
     state_->gate_budget.Consume(schedule->GetCircuit().gates.size(), "circuit gates");
   }
   Check(schedule->GetCircuit().input_count == input_count,

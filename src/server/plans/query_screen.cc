@@ -28,20 +28,20 @@ json CompileAlone(const json& request) {
           {"has_few_owners", feedback.few_owners_cause.has_value()},
           {"constant_bytes", size.constant_bytes},
           {"operation_count", size.operation_count},
-          {"gate_count", size.gate_count}};
+          {"gate_counts", size.gate_counts}};
 }
 
 ScreenedQuery ScreenQuery(const json& request, const std::stop_token& stop_token) {
   try {
     const json response = CallIsolatedCached(kScreenQuery, request, kCompilationLimits, stop_token);
-    return {
-        .refusal = response.at("refusal").get<std::optional<std::string>>(),
-        .tables = response.at("tables").get<std::vector<std::string>>(),
-        .disclosures = response.at("disclosures").get<std::vector<std::string>>(),
-        .is_detail = response.at("is_detail"),
-        .feedback_recipients = response.at("feedback_recipients").get<std::set<std::string>>(),
-        .has_few_owners = response.at("has_few_owners"),
-        .size = {response.at("constant_bytes"), response.at("operation_count"), response.at("gate_count")}};
+    return {.refusal = response.at("refusal").get<std::optional<std::string>>(),
+            .tables = response.at("tables").get<std::vector<std::string>>(),
+            .disclosures = response.at("disclosures").get<std::vector<std::string>>(),
+            .is_detail = response.at("is_detail"),
+            .feedback_recipients = response.at("feedback_recipients").get<std::set<std::string>>(),
+            .has_few_owners = response.at("has_few_owners"),
+            .size = {response.at("constant_bytes"), response.at("operation_count"),
+                     response.at("gate_counts").get<std::map<uint64_t, uint64_t>>()}};
   } catch (const IsolatedCallError& error) {
     return {.refusal = DescribeFatalQuery(error), .is_fatal = true};
   }
@@ -58,27 +58,29 @@ std::string DescribeFatalQuery(const IsolatedCallError& error) {
 }
 
 std::optional<std::string> BatchSizeLimit::AddQuery(const CompilationSize& size) {
-  if (size.constant_bytes > kMaxSize.constant_bytes) {
+  if (size.constant_bytes > kMaxConstantBytes) {
     return fmt::format(
         "the query's constants and public rows need {} MiB at every node, but the limit is {} MiB; filter or "
         "aggregate the parts that read no private table, or shorten their strings",
-        size.constant_bytes >> 20, kMaxSize.constant_bytes >> 20);
+        size.constant_bytes >> 20, kMaxConstantBytes >> 20);
   }
-  const CompilationSize total{total_.constant_bytes + size.constant_bytes,
-                              total_.operation_count + size.operation_count,
-                              total_.gate_count + size.gate_count};
-  if (total.constant_bytes <= kMaxSize.constant_bytes &&
+  CompilationSize total{total_.constant_bytes + size.constant_bytes,
+                        total_.operation_count + size.operation_count, total_.gate_counts};
+  total.gate_counts.insert(size.gate_counts.begin(), size.gate_counts.end());
+  uint64_t gate_count = 0;
+  for (const auto& [hash, circuit_gate_count] : total.gate_counts) gate_count += circuit_gate_count;
+  if (total.constant_bytes <= kMaxConstantBytes &&
       (total_.operation_count == 0 ||
-       (total.operation_count <= kMaxSize.operation_count && total.gate_count <= kMaxSize.gate_count))) {
-    total_ = total;
+       (total.operation_count <= kMaxOperationCount && gate_count <= kMaxGateCount))) {
+    total_ = std::move(total);
     return std::nullopt;
   }
   return fmt::format(
       "with this query, the batch has {} MiB of constants and public rows, {} operations on shares and {} "
       "circuit gates, but the limits are {} MiB, {} operations and {} gates; put the query into another "
       "batch",
-      total.constant_bytes >> 20, total.operation_count, total.gate_count, kMaxSize.constant_bytes >> 20,
-      kMaxSize.operation_count, kMaxSize.gate_count);
+      total.constant_bytes >> 20, total.operation_count, gate_count, kMaxConstantBytes >> 20,
+      kMaxOperationCount, kMaxGateCount);
 }
 
 std::vector<ScreenedQuery> ScreenQueries(const Catalog& catalog, const std::vector<QueryText>& queries,

@@ -29,8 +29,9 @@ struct ScreenedQuery {
 // Every node compiles all queries of a batch in its own process, so their sizes have a common limit.
 class BatchSizeLimit {
  public:
-  static constexpr CompilationSize kMaxSize{
-      .constant_bytes = uint64_t{256} << 20, .operation_count = 4'000'000, .gate_count = 40'000'000};
+  static constexpr uint64_t kMaxConstantBytes = uint64_t{256} << 20;
+  static constexpr uint64_t kMaxOperationCount = 4'000'000;
+  static constexpr uint64_t kMaxGateCount = 120'000'000;  // of distinct circuits, at 12 bytes each
 
   // Counts a query of `size`, or returns its refusal if it does not fit beside the counted ones.
   std::optional<std::string> AddQuery(const CompilationSize& size);

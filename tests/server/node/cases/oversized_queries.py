@@ -1,6 +1,14 @@
 """A query or batch that would exhaust the memory of a node is refused before its acceptance."""
 
-from support import ALLOW_ROWS, Federation, check_condition, check_rows, is_refusal, read_memory_mib
+from support import (
+    ALLOW_ROWS,
+    Federation,
+    check_condition,
+    check_rows,
+    check_success,
+    is_refusal,
+    read_memory_mib,
+)
 
 SCHEMA = """CREATE TABLE t (k INTEGER NOT NULL, v BIGINT NOT NULL);
             CREATE TABLE notes (k INTEGER NOT NULL, note VARCHAR NOT NULL);"""
@@ -55,3 +63,17 @@ def case_batch_with_large_circuits(federation: Federation) -> None:
     federation.run_command("approve", *query_files, organization="b", timeout_seconds=900)
     peak_mib = read_memory_mib(federation.get_nodes()["b/coordinator"]["process_id"], "VmHWM")
     check_condition(peak_mib < 2560, "a peak below 2560 MiB at b/coordinator", f"{peak_mib} MiB")
+
+
+def case_batch_with_shared_circuits(federation: Federation) -> None:
+    """A circuit that several queries use counts once. Counted per query, these have 160 million gates."""
+    federation.start_nodes(
+        "CREATE TABLE t (g INTEGER, x DOUBLE, y DOUBLE);", '[tables.t]\nowners = ["b", "c"]\n'
+    )
+    rows = "SELECT (range % 50)::INTEGER AS g, range / 7 + 1 AS x, range % 17 / 3 + 2 AS y FROM range(500)"
+    for owner in "bc":
+        federation.load_table(owner, "t", rows)
+    sql = "SELECT corr(x, y), stddev(x), regr_slope(y, x), skewness(x), kurtosis(x) FROM t WHERE g >= {}"
+    query_files = [federation.write_query(sql.format(index)) for index in range(30)]
+    result = federation.run_command("approve", *query_files, organization="b", timeout_seconds=900)
+    check_success(result, "`approve` of 30 reports")
