@@ -132,3 +132,12 @@ def case_repeated_limit_between_zeros(federation: Federation) -> None:
     sql = f"""WITH r AS (SELECT profit FROM trades ORDER BY profit LIMIT 1001)
               SELECT a + b, c + d, a - c FROM (SELECT {terms}) t(a, b, c, d)"""
     check_rows(federation.run_approved_sql(sql, OWNERS), [["1001", "1001", "0"]])
+
+
+def case_repeated_window_between_zeros(federation: Federation) -> None:
+    """Two readers of a window whose rows tie on 0.0 and -0.0 see the same positions."""
+    start_trades(federation)
+    sql = """WITH r AS (SELECT profit, row_number() OVER (ORDER BY profit) AS n FROM trades)
+             SELECT (SELECT sum(n) FROM r WHERE signbit(profit))
+                  + (SELECT sum(n) FROM r WHERE NOT signbit(profit))"""
+    check_rows(federation.run_approved_sql(sql, OWNERS), [[str(6000 * 6001 // 2)]])

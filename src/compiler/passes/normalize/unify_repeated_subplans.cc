@@ -10,6 +10,7 @@
 #include "plan/canonical_plan.h"
 #include "plan/expression_traits.h"
 #include "plan/reproducible_calls.h"
+#include "plan/signed_zero.h"
 #include "plan/tie_dependence.h"
 
 namespace tercet {
@@ -126,10 +127,18 @@ struct MergedCopies {
   std::map<std::string, PlanColumn> call_columns;      // by the call's fingerprint
 };
 
+bool ReadsSignOfZero(const PlanPtr& plan) {
+  return std::ranges::any_of(ListNodes(plan), [](const PlanPtr& node) {
+    return std::ranges::any_of(GetExpressions(node->op), [](const ExpressionPtr& expression) {
+      return ObservesSignOfZero(expression);
+    });
+  });
+}
+
 // Turns a tree into a graph, in which the copies that must agree are one node.
 class CopyMerger {
  public:
-  CopyMerger(const PlanPtr& root, PassContext& context) {
+  CopyMerger(const PlanPtr& root, bool orders_zeros, PassContext& context) {
     std::map<std::string, Copies> copies_by_key;
     for (const PlanPtr& node : ListNodes(root)) {
       if (CanHaveSeveralResults(node)) copies_by_key[GetCopyKey(node)].push_back(node);
@@ -140,7 +149,9 @@ class CopyMerger {
     for (const Copies& copies : copies_by_key | std::views::values) {
       if (copies.size() < 2) continue;
       const auto merged = std::make_shared<const MergedCopies>(copies, context);
-      if (!HasTies(context.analyzer, copies.front()) && !HasCommonSensitiveResult(*merged)) continue;
+      if (!HasTies(context.analyzer, copies.front()) &&
+          !(orders_zeros && CanTieOnZeros(copies.front(), context)) && !HasCommonSensitiveResult(*merged))
+        continue;
       for (const PlanPtr& copy : copies) merged_copies_[copy] = merged;
     }
   }
@@ -185,7 +196,8 @@ class CopyMerger {
 // Turns the graph into a tree again, in which each repeated node has one result.
 class GraphUnfolder {
  public:
-  GraphUnfolder(const PlanPtr& graph, PassContext& context) : context_(context) {
+  GraphUnfolder(const PlanPtr& graph, bool orders_zeros, PassContext& context)
+      : context_(context), orders_zeros_(orders_zeros) {
     std::map<PlanPtr, size_t> evaluation_counts = {{graph, 1}};
     for (const PlanPtr& node : ListNodes(graph) | std::views::reverse) {
       size_t count = evaluation_counts[node];
@@ -211,12 +223,13 @@ class GraphUnfolder {
     if (context_.IsPublic(result)) return result;
     // The copies of a Sort share only their input.
     if (repeated_nodes_.contains(node->GetIf<Sort>() != nullptr ? node->inputs.front() : node))
-      result = MakeProjection(BreakNodeTies(result, context_), result->columns, {});
+      result = MakeProjection(BreakNodeTies(result, context_, orders_zeros_), result->columns, {});
     return barrier_ids_.contains(node) ? MakeBarrier(result, barrier_ids_.at(node)) : result;
   }
 
  private:
   PassContext& context_;
+  bool orders_zeros_;
   std::set<PlanPtr> repeated_nodes_;
   std::map<PlanPtr, size_t> barrier_ids_;
 };
@@ -227,12 +240,13 @@ PlanPtr UnifyRepeatedSubplans(const PlanPtr& original, PassContext& context) {
   PlanPtr plan = DeterminePublicResults(original, context);
   if (std::ranges::count_if(ListNodes(plan), CanHaveSeveralResults) < 2) return plan;
   const PlanPtr wide_plan = TransformBottomUp(WidenScans(plan, context), SortGroups);
-  CopyMerger merger(wide_plan, context);
+  const bool orders_zeros = ReadsSignOfZero(plan);
+  CopyMerger merger(wide_plan, orders_zeros, context);
   if (!merger.HasCopies()) return plan;
   // Pruning leaves each shared node the columns that any of its parents needs.
   const PlanPtr graph = PruneColumns(merger.MergeCopies(wide_plan), GetColumnIds(plan->columns));
   const PlanPtr tree = CopyWithFreshIds(graph, context.next_column_id);
-  const PlanPtr result = GraphUnfolder(graph, context).UnfoldNode(graph, tree);
+  const PlanPtr result = GraphUnfolder(graph, orders_zeros, context).UnfoldNode(graph, tree);
   return RemoveCleartextBarriers(MakeProjection(result, plan->columns, MapColumnsByIndex(plan, tree)),
                                  context);
 }

@@ -83,6 +83,15 @@ std::vector<ExpressionPtr> HashUnshareableColumns(const PlanPtr& plan, PassConte
   return hashes;
 }
 
+std::vector<ExpressionPtr> ListSignBits(const PlanPtr& input) {
+  std::vector<ExpressionPtr> sign_bits;
+  for (const PlanColumn& column : input->columns) {
+    if (column.type == kDoubleType)
+      sign_bits.push_back(MakePredicate(Function::kSignbit, {MakeColumn(column)}));
+  }
+  return sign_bits;
+}
+
 PlanPtr CompleteOrder(const PlanPtr& plan, const Window& window, const std::vector<ExpressionPtr>& last_keys,
                       PassContext& context) {
   if (window.is_peer_order_irrelevant || !window.quantile_fractions.empty() ||
@@ -102,7 +111,8 @@ PlanPtr CompleteOrder(const PlanPtr& plan, const Window& window, const std::vect
     peers.window.order.push_back({MakeColumn(column)});
   }
   for (const ExpressionPtr& key : last_keys) {
-    if (context.analyzer.IsDetermined(input, keys, GetColumns(key))) continue;
+    if (!IsCallOf(key, {Function::kSignbit}) && context.analyzer.IsDetermined(input, keys, GetColumns(key)))
+      continue;
     ordered.window.order.push_back({key});
     peers.window.order.push_back({key});
   }
@@ -120,15 +130,27 @@ PlanPtr CompleteOrder(const PlanPtr& plan, const Window& window, const std::vect
 
 }  // namespace
 
-PlanPtr BreakNodeTies(const PlanPtr& node, PassContext& context) {
-  if (!HasTies(context.analyzer, node)) return node;
-  if (const auto* window = node->GetIf<Window>())
-    return CompleteOrder(node, *window, HashUnshareableColumns(node, context), context);
+bool CanTieOnZeros(const PlanPtr& node, PassContext& context) {
+  if (node->inputs.empty() || ListSignBits(node->inputs.front()).empty()) return false;
+  if (const auto* sort = node->GetIf<Sort>()) {
+    return !sort->barrier_id && (sort->limit || sort->offset > 0) &&
+           !context.analyzer.IsUnique(node->inputs.front(), GetPlainColumns(GetExpressions(*sort)));
+  }
+  const auto* window = node->GetIf<Window>();
+  return window != nullptr && !window->is_peer_order_irrelevant &&
+         std::ranges::any_of(window->calls, DependsOnOrderOfPeers) && CanHavePeers(context.analyzer, node);
+}
+
+PlanPtr BreakNodeTies(const PlanPtr& node, PassContext& context, bool orders_zeros) {
+  const bool adds_signs = orders_zeros && CanTieOnZeros(node, context);
+  if (!adds_signs && !HasTies(context.analyzer, node)) return node;
+  std::vector<ExpressionPtr> last_keys = HashUnshareableColumns(node, context);
+  if (adds_signs) std::ranges::copy(ListSignBits(node->inputs.front()), std::back_inserter(last_keys));
+  if (const auto* window = node->GetIf<Window>()) return CompleteOrder(node, *window, last_keys, context);
   Sort sort = *node->GetIf<Sort>();
   sort.keys = BreakTies(context.analyzer, node->inputs.front(), sort.keys,
                         MakeColumns(ListOrderableColumns(node, context)));
-  sort.keys =
-      BreakTies(context.analyzer, node->inputs.front(), sort.keys, HashUnshareableColumns(node, context));
+  sort.keys = BreakTies(context.analyzer, node->inputs.front(), sort.keys, last_keys);
   return RebuildNode(node, std::move(sort), node->inputs);
 }
 

@@ -15,6 +15,10 @@ namespace tercet {
 PlanPtr BreakWindowTies(const PlanPtr& plan, PassContext& context);
 
 // The same for `node` alone, which may also be a limit. Any other node is returned unchanged.
-PlanPtr BreakNodeTies(const PlanPtr& node, PassContext& context);
+// With `orders_zeros`, the order also tells 0.0 from -0.0.
+PlanPtr BreakNodeTies(const PlanPtr& node, PassContext& context, bool orders_zeros = false);
+
+// True if `node` is a limit or a window whose result depends on the order of tied rows with a DOUBLE column.
+bool CanTieOnZeros(const PlanPtr& node, PassContext& context);
 
 }  // namespace tercet
