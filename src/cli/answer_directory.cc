@@ -110,7 +110,9 @@ void AnswerDirectory::CommitFiles(const std::vector<std::string>& query_names) {
     if (staged_formats_.empty() && !query->error) continue;
     for (const auto& [format, extension] : GetExtensions()) {
       ArchiveFile(GetFileName(name, /*is_partial=*/false, format));
-      ArchiveFile(GetFileName(name, /*is_partial=*/true, format));
+      // A partial file cannot pass for the answer of a refused complete run that writes no file.
+      if (!staged_formats_.empty() || IsPartial(*query) || query->state != QueryState::kRefused)
+        ArchiveFile(GetFileName(name, /*is_partial=*/true, format));
     }
   }
 }
