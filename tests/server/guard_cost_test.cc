@@ -44,8 +44,7 @@ TEST(GuardCostTest, PlainReportsOnTheExampleKeepTheirRecordedCost) {
       {"SELECT currency, count(*), sum(outstanding_amount) FROM loans GROUP BY 1", 250'000},
       {"SELECT currency, count(*), avg(interest_rate), avg(collateral_value) FROM loans GROUP BY 1",
        1'100'000},
-      {"SELECT product_type, count(*), count(DISTINCT counterparty_id) FROM loans GROUP BY 1",
-       4'200'000'000},
+      {"SELECT product_type, count(*), count(DISTINCT counterparty_id) FROM loans GROUP BY 1", 4'200'000'000},
       {"SELECT sector, count(*), sum(outstanding_amount)" + joined, 19'000'000'000},
   };
   for (const auto& [sql, max_bytes] : reports) {
