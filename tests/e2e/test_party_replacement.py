@@ -39,11 +39,14 @@ def test_standby_finishes_accepted_batches_and_the_lost_party_returns(tercet, st
     expected = standby_federation.compute_expected_csv(query)
     submit_batch(tercet, "released", query)
     assert fetch_answer(tercet, "released", query) == expected
-    tercet.run("dev", "pause", "office/worker1", "office/worker2")
+    # A standby party without workers does not replace the office before the submissions.
+    standby_workers = ["reserve/worker1", "reserve/worker2"]
+    tercet.run("dev", "pause", *standby_workers, "office/worker1", "office/worker2")
     submit_batch(tercet, "accepted", query)
     tercet.run("submit", "--batch-id=for-office", query)
 
     tercet.run("dev", "kill", "office")
+    tercet.run("dev", "resume", *standby_workers)
     assert fetch_answer(tercet, "accepted", query) == expected
     submit_batch(tercet, "later", query)
     assert fetch_answer(tercet, "later", query) == expected

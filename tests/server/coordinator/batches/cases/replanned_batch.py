@@ -10,6 +10,14 @@ TABLES = '[tables.t]\nowners = ["b", "c"]\nkeys = [["k"]]\n'
 STANDBY_KEYS = 'standby_party = "d"\nreplacement_timeout_seconds = 10\n'
 
 
+def lose_party_after_submission(federation: Federation, *query_files: str) -> None:
+    """While the standby party has no worker either, it does not replace c, however long `submit` takes."""
+    federation.control_nodes("pause", "d/worker1", "c/worker1")
+    check_success(federation.run_command("submit", "--batch-id=night", *query_files), "`submit`")
+    federation.control_nodes("kill", "c")
+    federation.control_nodes("resume", "d/worker1")
+
+
 def case_costlier_plan_keeps_its_answer(federation: Federation) -> None:
     """An owner that is no party sends more bytes. max_bytes then refuses only new queries."""
     federation.start_nodes(SCHEMA, TABLES + "[limits]\nmax_bytes = 1\n", "abcd")
@@ -27,9 +35,7 @@ def case_costlier_plan_keeps_its_answer(federation: Federation) -> None:
     )
     for query_file in (large, small):
         federation.approve_query(query_file, "bc")
-    federation.control_nodes("pause", "c/worker1")
-    check_success(federation.run_command("submit", "--batch-id=night", large, small), "`submit`")
-    federation.control_nodes("kill", "c")
+    lose_party_after_submission(federation, large, small)
     result = federation.run_command("approve", small, "--timeout=100", organization="b")
     check_success(result, "`approve` after the replacement")
     federation.control_nodes("restart", "c")
@@ -63,9 +69,7 @@ def replace_party_under_matrix_product(federation: Federation) -> None:
     small = federation.write_file("small.sql", "SELECT sum(sector) FROM t")
     for query_file in (matrix, small):
         federation.approve_query(query_file, "ab")
-    federation.control_nodes("pause", "c/worker1")
-    check_success(federation.run_command("submit", "--batch-id=night", matrix, small), "`submit`")
-    federation.control_nodes("kill", "c")
+    lose_party_after_submission(federation, matrix, small)
     result = federation.run_command("fetch", "night", "small", "--wait", "--format=csv", "--timeout=100")
     check_rows(result, [["29700"]])
 
