@@ -250,9 +250,14 @@ class WindowCallPrinter {
 
   std::string PrintWindowCall(const WindowCall& window_call) {
     const auto& [call, frame] = window_call;
-    // DuckDB 1.5.1 subtracts the frame's bounds, also if it starts after its end.
-    if (call.function == Function::kCountStar && frame.start && frame.end && *frame.start > *frame.end)
-      return "0";
+    // If a frame starts after its end, DuckDB 1.5.1 gives a negative count(*), and reads a quantile from
+    // uninitialized memory.
+    if (frame.start && frame.end && *frame.start > *frame.end &&
+        GetDefinition(call.function).kind == FunctionKind::kAggregate) {
+      AggregateCall empty_call = call;
+      empty_call.filter = MakeBoolean(false);
+      return PrintWindowCall({empty_call, {.is_range = false, .start = 0, .end = 0}});
+    }
     // With FILTER, DuckDB counts the rows of each frame anew, which takes quadratic time.
     if (call.function == Function::kCountStar && call.filter) {
       const ExpressionPtr value = MakeCase({call.filter, MakeBoolean(true), MakeConstant({}, kBooleanType)});

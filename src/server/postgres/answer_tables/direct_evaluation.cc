@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <limits>
+#include <optional>
 #include <set>
 
 #include "common/ascii.h"
@@ -37,16 +39,26 @@ bool HasExplicitKeysOrNoHaving(const json* select) {
   return select->at("aggregate_handling") != "FORCE_AGGREGATES" || select->at("having").is_null();
 }
 
-// A negative offset can start a frame after its end, where DuckDB's count(*) is negative.
-bool HasAllowedOffsets(const json* window) {
-  const auto is_allowed = [&](const std::string& bound) {
-    const std::string kind = window->at(bound);
-    if (!kind.starts_with("EXPR_") || kind.ends_with("_RANGE")) return true;
-    const json offset = window->value(json::json_pointer("/" + bound + "_expr/value/value"), json());
-    return offset.is_number_unsigned();
-  };
-  const bool is_count = ConvertToLowerCase(window->value("function_name", "")).starts_with("count");
-  return !is_count || (is_allowed("start") && is_allowed("end"));
+// The offset of the `bound` ("start" or "end") of a frame from the current row, or a value nearer to the
+// other bound. std::nullopt if the text does not show it.
+std::optional<double> FindFrameOffset(const json& window, const std::string& bound) {
+  const std::string kind = window.at(bound);
+  const double sign = kind.find("PRECEDING") == std::string::npos ? 1 : -1;
+  if (kind.starts_with("UNBOUNDED_")) return sign * std::numeric_limits<double>::infinity();
+  if (kind.starts_with("CURRENT_ROW")) return 0;
+  const json offset = window.value(json::json_pointer("/" + bound + "_expr/value/value"), json());
+  if (offset.is_number_unsigned() && window.at(bound + "_expr").at("value").at("type").at("id") != "DECIMAL")
+    return sign * offset.get<double>();
+  // DuckDB refuses a negative RANGE offset.
+  if (kind.ends_with("_RANGE") && (sign < 0) == (bound == "start")) return 0;
+  return std::nullopt;
+}
+
+// Over a frame that starts after its end, DuckDB gives negative counts and uninitialized quantiles.
+bool HasOrderedBounds(const json* window) {
+  const std::optional<double> start = FindFrameOffset(*window, "start");
+  const std::optional<double> end = FindFrameOffset(*window, "end");
+  return start && end && *start <= *end;
 }
 
 bool IsAllowedSyntax(const json& tree) {
@@ -56,7 +68,7 @@ bool IsAllowedSyntax(const json& tree) {
   return !HasNode(tree, "type", "SHOW_REF") && !HasNode(tree, "type", "VALUE_PARAMETER") &&
          std::ranges::all_of(ListNodes(tree, "class", "FUNCTION"), IsAllowedCall) &&
          std::ranges::all_of(ListNodes(tree, "class", "WINDOW"), IsAllowedCall) &&
-         std::ranges::all_of(ListNodes(tree, "class", "WINDOW"), HasAllowedOffsets) &&
+         std::ranges::all_of(ListNodes(tree, "class", "WINDOW"), HasOrderedBounds) &&
          std::ranges::all_of(ListNodes(tree, "type", "SELECT_NODE"), HasExplicitKeysOrNoHaving);
 }
 
@@ -80,10 +92,7 @@ bool IsAllowedWindowCall(const json& call, const json& input) {
   // It also repeats rows of an outer join under a streamed lead, or lag with a negative offset.
   if (call.at("type") == "WINDOW_LEAD" || call.at("type") == "WINDOW_LAG")
     return !call.at("partitions").empty() || !call.at("orders").empty();
-  if (call.at("type") != "WINDOW_AGGREGATE") return true;
-  const bool can_start_after_end = call.at("start").get<std::string>().starts_with("EXPR_FOLLOWING") ||
-                                   call.at("end").get<std::string>().starts_with("EXPR_PRECEDING");
-  return IsAllowedAggregate(&call) && !(call.at("children").empty() && can_start_after_end);
+  return call.at("type") != "WINDOW_AGGREGATE" || IsAllowedAggregate(&call);
 }
 
 bool IsAllowedOperator(const json& node, const json& plan) {
