@@ -319,7 +319,8 @@ class ApprovalCheck {
     });
   }
 
-  // Whether `run` read the same table parts, and equal rows in each private one that is not controlled.
+  // Whether `run` read the same table parts, and equal rows in each private one whose owner controls no
+  // table. A controller knows the changes of all its parts.
   bool HasEqualPrivateRows(const QueryRun& run) const {
     const BatchRecord& earlier = *run.batch->record;
     for (const auto& [table, parts] : inputs_) {
@@ -327,7 +328,7 @@ class ApprovalCheck {
           !std::ranges::equal(std::views::keys(parts), std::views::keys(earlier.versions.at(table))))
         return false;
       for (const auto& [owner, version] : parts) {
-        const bool is_controlled = controllers_.contains(table) && controllers_.at(table) == owner;
+        const bool is_controlled = std::ranges::count(std::views::values(controllers_), owner) > 0;
         if (!is_controlled && !state_.GetSnapshots().at(version).record->IsPublic() &&
             !HasEqualDeliveries(state_, batch_, earlier, table, owner))
           return false;

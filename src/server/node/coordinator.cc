@@ -57,10 +57,11 @@ constexpr std::chrono::seconds kFailureExchangeInterval{5};
 constexpr int kStartupHeartbeatCount = 4;
 
 // A refused worker counts while it sends heartbeats: restarting it ends the refusal, whereas the replacement
-// of a party is irreversible.
-bool HasPresentWorkers(const RuntimeCoordinator& runtime) {
-  return std::ranges::any_of(runtime.ListWorkers(), [](const WorkerStatus& worker) {
-    return worker.is_live || !worker.refusal.empty();
+// of a party is irreversible. For the same reason, it does not count at the standby party.
+bool HasPresentWorkers(const CoordinatorContext& context) {
+  const bool is_standby_party = context.federation.standby_party == context.organization;
+  return std::ranges::any_of(context.runtime.ListWorkers(), [&](const WorkerStatus& worker) {
+    return worker.is_live || (!is_standby_party && !worker.refusal.empty());
   });
 }
 
@@ -111,7 +112,7 @@ class Coordinator : public Node {
         has_lease_(options.has_lease),
         transport_(std::move(transport_options)),
         log_(MakeLogContext(transport_, federation_, options, policy_source,
-                            [this] { return HasPresentWorkers(context_.runtime); }),
+                            [this] { return HasPresentWorkers(context_); }),
              config.state_directory / "log"),
         runtime_(std::make_unique<RuntimeCoordinator>(
             transport_, federation_,

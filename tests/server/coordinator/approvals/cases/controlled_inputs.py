@@ -385,3 +385,16 @@ def case_run_that_failed_on_limit(federation: Federation) -> None:
     federation.load_table("c", "loans", "SELECT 'c' AS bank, 1::BIGINT AS borrower, 0 AS amount")
     change_policy(federation, "max_result_rows = 150", "max_result_rows = 1500")
     check_refusal(run_report(federation, "--snapshot", version), "superseded snapshot")
+
+
+def case_feedback_publisher_changes_own_part(federation: Federation) -> None:
+    """A receiving owner cannot make a night new for its changed public table by changing its own rows."""
+    start_banks(federation)
+    publish_parents(federation, 99)
+    approve_sql(federation, FEEDBACK_SQL, "--allow-detail", "--allow-few-owners", "--allow-changing=parents")
+    check_success(run_report(federation), "the first run")
+    publish_parents(federation, 5)
+    deliver_loans(federation, "100 + i + (bank = 'b' AND i = 0)::INTEGER")
+    check_refusal(run_report(federation), SAME_ROWS)
+    deliver_loans(federation, "100 + i + (bank = 'c' AND i = 0)::INTEGER")
+    check_success(run_report(federation), "the run on other rows of another owner")

@@ -2,7 +2,7 @@
 
 import consents
 import privacy
-from support import Federation, check_condition, check_rows, is_refusal
+from support import Federation, check_condition, check_rows, check_success, is_refusal
 
 
 def case_second_answer_on_repeated_rows(federation: Federation) -> None:
@@ -20,7 +20,8 @@ def case_second_answer_on_repeated_rows(federation: Federation) -> None:
     with federation.use_default_terms():
         report = federation.run_command("approve", query_file, "--allow-changing=registry", organization="b")
         # Without this term, the log does not learn that the recipient's first list returns.
-        federation.run_command("approve", query_file, "--allow-changing=registry", organization="a")
+        result = federation.run_command("approve", query_file, "--allow-changing=registry", organization="a")
+        check_success(result, "the recipient's `approve`")
     check_condition("a may change registry" in report.stdout, "what the term permits", report)
     check_rows(federation.run_query(query_file), [["64020"]])
     federation.load_table("b", "loans", privacy.LOAN_ROWS)

@@ -103,3 +103,20 @@ def case_party_with_only_refused_workers(federation: Federation) -> None:
     check_condition(not is_replaced, "no replacement", log_path.read_text())
     federation.control_nodes("restart", "b/worker1")
     check_rows(federation.run_query("total.sql"), TOTAL_ROWS)
+
+
+def case_standby_with_only_refused_workers(federation: Federation) -> None:
+    """A standby party that has no usable worker does not replace a party whose coordinator is reachable."""
+    write_policy(federation, "abcde", STANDBY_KEYS)
+    start_register(federation)
+    approve_report(federation, "total", TOTAL_SQL)
+    wait_for_event(federation, "e/coordinator", "standby_party_ready")
+    set_key(federation, federation.state_directory / "e")
+    federation.control_nodes("restart", "e/coordinator")
+    wait_for_event(federation, "e/coordinator", "worker_refused")
+    federation.control_nodes("kill", "b/worker1")
+    log_path = federation.state_directory / "a/coordinator.log"
+    is_replaced = wait_until(lambda: "event=party_replaced" in log_path.read_text(), 25)
+    check_condition(not is_replaced, "no replacement", "the event party_replaced")
+    federation.control_nodes("restart", "b/worker1")
+    check_rows(federation.run_query("total.sql"), TOTAL_ROWS)
