@@ -93,3 +93,9 @@ def case_ordered_bounds_beside_collation(federation: Federation) -> None:
             ("business_date + id RANGE BETWEEN INTERVAL 2 DAY PRECEDING AND CURRENT ROW", (1, 3)),
         ):
             check_sql(connection, sql.format(window), None, [expected_row])
+
+
+def case_value_function_with_zero_offset(federation: Federation) -> None:
+    """A frame that starts at the offset 0 and ends before it is empty too."""
+    window = "first_value(amount) OVER (ORDER BY id ROWS BETWEEN 0 PRECEDING AND 3 PRECEDING)"
+    check_report(federation, "b", window, ["0", "0"])
