@@ -16,8 +16,8 @@ ImportedAggregate MakeSingleCall(AggregateCall call, const SqlType& type) {
   return {{{std::move(call), type}}, MakeColumn(0, type)};
 }
 
-void SkipNullValues(AggregateCall& call) {
-  const ExpressionPtr is_present = MakePredicate(Function::kIsNotNull, {call.arguments.front()});
+void SkipNullValues(AggregateCall& call, size_t argument_index = 0) {
+  const ExpressionPtr is_present = MakePredicate(Function::kIsNotNull, {call.arguments.at(argument_index)});
   call.filter = call.filter != nullptr ? MakeConjunction({call.filter, is_present}) : is_present;
 }
 
@@ -35,12 +35,14 @@ ImportedAggregate MakeOrderedCall(AggregateCall call, std::vector<SortKey> order
 
 // arg_min(x, (a, b)) or arg_max. In a row, NULL is the largest value.
 ImportedAggregate ImportExtremeOfRow(const Json& json, AggregateCall call,
+                                     const std::vector<SortKey>& tie_order,
                                      const ExpressionImporter& importer) {
   std::vector<SortKey> order;
   for (const ExpressionPtr& field : importer.ImportRowFields(json.at("children").at(1))) {
     if (!IsConstant(field)) order.push_back({field});
   }
   if (call.function == Function::kArgMax) ReverseOrder(order);
+  std::ranges::copy(tie_order, std::back_inserter(order));
   call = {Function::kFirst, {importer.ImportExpression(json.at("children").at(0))}, false, call.filter};
   SkipNullValues(call);
   return MakeOrderedCall(call, std::move(order), call.arguments.front()->type);
@@ -191,9 +193,21 @@ bool IsDistinctRowCount(const Json& json) {
          json.at("children").size() == 1 && IsRowValue(json.at("children").at(0));
 }
 
+void BreakTiesOfExtreme(AggregateCall& call, const std::vector<SortKey>& tie_order) {
+  if (!HasProperty(call.function, FunctionProperty::kArgumentOfExtreme) || tie_order.empty()) return;
+  std::vector<SortKey> order = {{call.arguments.at(1), call.function == Function::kArgMax}};
+  std::ranges::copy(tie_order, std::back_inserter(order));
+  for (const size_t index : {0, 1}) SkipNullValues(call, index);
+  const ExpressionPtr value = call.arguments.front();
+  call = MakeOrderedCall({Function::kFirst, {value}, false, call.filter}, std::move(order), value->type)
+             .calls.front()
+             .call;
+}
+
 ImportedAggregate ImportAggregateCall(const Json& json, const ExpressionImporter& importer,
                                       const std::vector<SortKey>& input_order,
-                                      const std::vector<SortKey>& tie_breakers) {
+                                      const std::vector<SortKey>& tie_breakers,
+                                      bool breaks_ties_by_input_order) {
   CheckKeys(json, {"name", "arguments", "original_arguments", "catalog_name", "schema_name", "has_serialize",
                    "function_data", "aggregate_type", "filter", "order_bys"});
   const Function function = ResolveAggregateFunction(GetString(json, "name"));
@@ -206,24 +220,27 @@ ImportedAggregate ImportAggregateCall(const Json& json, const ExpressionImporter
     call.arguments = importer.ImportRowFields(children.at(0));
     return MakeSingleCall(std::move(call), kBigintType);
   }
+  const std::vector<SortKey> tie_order = breaks_ties_by_input_order ? input_order : std::vector<SortKey>();
   if (HasProperty(function, FunctionProperty::kArgumentOfExtreme) && children.size() == 2 &&
       IsRowValue(children.at(1)))
-    return ImportExtremeOfRow(json, std::move(call), importer);
+    return ImportExtremeOfRow(json, std::move(call), tie_order, importer);
   const bool has_order = HasValue(json, "order_bys");
   const bool follows_input = !input_order.empty() && !call.is_distinct;
   if (HasProperty(function, FunctionProperty::kDependsOnRowOrder) ||
       (function == Function::kAnyValue && (has_order || follows_input))) {
-    return ImportOrderedCall(json, std::move(call),
-                             has_order ? importer.ImportOrder(json.at("order_bys").at("orders"))
-                             : follows_input && function != Function::kMode ? input_order
-                                                                            : std::vector<SortKey>(),
-                             tie_breakers, importer);
+    std::vector<SortKey> order;
+    if (has_order) order = importer.ImportOrder(json.at("order_bys").at("orders"));
+    if (follows_input)
+      std::ranges::copy(has_order || function == Function::kMode ? tie_order : input_order,
+                        std::back_inserter(order));
+    return ImportOrderedCall(json, std::move(call), std::move(order), tie_breakers, importer);
   }
   if (has_order && HasProperty(function, FunctionProperty::kArgumentOfExtreme))
     RefuseConstruct("ORDER BY inside " + GetFunctionName(function), "write first(x ORDER BY y, z)");
   const AggregateCall imported = ImportAggregateFunction(json, importer);
   call.function = imported.function;
   call.arguments = imported.arguments;
+  BreakTiesOfExtreme(call, tie_order);
   MarkUnroundedArithmetic(call);
   return HasProperty(call.function, FunctionProperty::kQuantile)
              ? ImportQuantiles(json, std::move(call))

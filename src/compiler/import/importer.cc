@@ -47,11 +47,13 @@ BoundQuery BindQuery(PublicDatabase& database, const Federation& federation, con
   return bound;
 }
 
-Query ImportUnruledQuery(PublicDatabase& database, const Catalog& catalog, const BoundQuery& bound) {
+Query ImportUnruledQuery(PublicDatabase& database, const Catalog& catalog, const BoundQuery& bound,
+                         const ImportOptions& options) {
   Query query{.column_names = bound.column_names};
   try {
     PlanAnalyzer analyzer(catalog, database);
-    query.root = importer::OperatorImporter(database, catalog.federation, analyzer).ImportPlan(*bound.plan);
+    query.root =
+        importer::OperatorImporter(database, catalog.federation, analyzer, options).ImportPlan(*bound.plan);
   } catch (const importer::Json::exception& error) {
     RefuseShape(error);
   }

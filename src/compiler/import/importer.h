@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "compiler/import/import_options.h"
 #include "plan/plan.h"
 #include "plan/plan_rewriting.h"
 #include "plan/public_database.h"
@@ -33,6 +34,7 @@ BoundQuery BindQuery(PublicDatabase& database, const Federation& federation, con
 Query ImportQuery(PublicDatabase& database, const Catalog& catalog, const std::string& sql);
 Query ImportQuery(PublicDatabase& database, const Catalog& catalog, const BoundQuery& bound);
 // The same before ApplyDisclosureRules. It is for analyses, and must not run.
-Query ImportUnruledQuery(PublicDatabase& database, const Catalog& catalog, const BoundQuery& bound);
+Query ImportUnruledQuery(PublicDatabase& database, const Catalog& catalog, const BoundQuery& bound,
+                         const ImportOptions& options = {});
 
 }  // namespace tercet

@@ -183,6 +183,12 @@ Relation OperatorImporter::ProjectColumnsAndOrder(const Relation& relation) {
   return ProjectKeepingOrder(builder_, relation, relation.columns);
 }
 
+std::vector<SortKey> OperatorImporter::AppendTieOrder(std::vector<SortKey> order,
+                                                      const Relation& input) const {
+  if (options_.breaks_ties_by_input_order) std::ranges::copy(input.order, std::back_inserter(order));
+  return order;
+}
+
 Relation OperatorImporter::ImportScan(const Json& json) {
   if (IsRowGenerator(GetString(json, "name"))) return ImportRowGenerator(builder_, database_, json);
   const auto table = json.at("name") == "seq_scan"
@@ -308,7 +314,8 @@ Relation OperatorImporter::ImportAggregate(const Json& json) {
           builder_.GetAnalyzer(), input, ListCommonGroups(grouping),
           SelectsValueByOrder(call) ? importer.ImportExpression(call.at("children").at(0)) : nullptr);
     }
-    aggregates.push_back(ImportAggregateCall(call, importer, order, tie_breakers[aggregates.size()]));
+    aggregates.push_back(ImportAggregateCall(call, importer, order, tie_breakers[aggregates.size()],
+                                             options_.breaks_ties_by_input_order));
     std::ranges::copy(aggregates.back().calls, std::back_inserter(grouping.calls));
     if (!IsDistinctRowCount(call)) continue;
     if (json.at("grouping_sets").size() > 1) {
@@ -373,6 +380,8 @@ Relation OperatorImporter::ImportWindow(const Json& json) {
       SelectFirstValue(builder_.GetAnalyzer(), window, input);
     }
     if (!HasGroupsOffset(call)) InheritOrder(window, input.order);
+    if (options_.breaks_ties_by_input_order && !input.order.empty())
+      BreakTiesOfExtreme(window.calls.front().call, AppendTieOrder(window.order, input));
     const WindowFrame& frame = window.calls.front().frame;
     const bool counts_groups = frame.is_range && HasGroupsOffset(call);
     auto group = std::ranges::find_if(groups, [&](const WindowGroup& other) {
@@ -401,7 +410,8 @@ Relation OperatorImporter::ImportWindow(const Json& json) {
                                std::ranges::all_of(sorting_windows, [&](const Window& other) {
                                  return HaveEqualWindows(first, other);
                                });
-    result.order = has_ordered_rows && has_one_order ? first.order : std::vector<SortKey>();
+    result.order =
+        has_ordered_rows && has_one_order ? AppendTieOrder(first.order, input) : std::vector<SortKey>();
     if (result.order_source == OrderSource::kListing) result.order_source = OrderSource::kOrderBy;
   }
   for (const WindowGroup& group : groups) {
@@ -419,7 +429,7 @@ Relation OperatorImporter::ImportWindow(const Json& json) {
 Relation OperatorImporter::ImportOrder(const Json& json) {
   CheckKeys(json, {"orders"});
   Relation result = ImportUnorderedChild(json, 0);
-  result.order = MakeImporter(result).ImportOrder(json.at("orders"));
+  result.order = AppendTieOrder(MakeImporter(result).ImportOrder(json.at("orders")), result);
   result.order_source = OrderSource::kOrderBy;
   result.plan = MakeNode(Sort{result.order}, {result.plan}, result.plan->columns);
   return result;
@@ -480,8 +490,11 @@ Relation OperatorImporter::ImportRecursiveCte(const Json& json) {
   const PlanPtr step = ProjectColumns(ImportUnorderedChild(json, 1));
   if (!std::ranges::equal(anchor->columns, step->columns, {}, &PlanColumn::type, &PlanColumn::type))
     RefuseConstruct("a recursive CTE on the result of list()", "cast it to VARCHAR");
-  return MakeRelation(
-      ExpandRecursiveCte(builder_, {anchor, step, working_table.id, HasValue(json, "union_all")}));
+  const RecursiveCte cte{anchor, step, working_table.id, HasValue(json, "union_all")};
+  if (!options_.list_recursive_rows) return MakeRelation(ExpandRecursiveCte(builder_, cte));
+  Relation rows = MakeListing(options_.list_recursive_rows(builder_, cte));
+  rows.order_source = OrderSource::kOrderBy;
+  return rows;
 }
 
 Relation OperatorImporter::ImportCteReference(const Json& json) {

@@ -6,6 +6,7 @@
 
 #include "compiler/import/correlation.h"
 #include "compiler/import/expression_importer.h"
+#include "compiler/import/import_options.h"
 
 namespace tercet::importer {
 
@@ -13,8 +14,9 @@ namespace tercet::importer {
 // join_importer.cc defines.
 class OperatorImporter {
  public:
-  OperatorImporter(PublicDatabase& database, const Federation& federation, PlanAnalyzer& analyzer)
-      : database_(database), federation_(federation), builder_(analyzer) {}
+  OperatorImporter(PublicDatabase& database, const Federation& federation, PlanAnalyzer& analyzer,
+                   const ImportOptions& options)
+      : database_(database), federation_(federation), options_(options), builder_(analyzer) {}
 
   // Throws UserError for a construct outside the allow-list.
   PlanPtr ImportPlan(const Json& json);
@@ -32,6 +34,8 @@ class OperatorImporter {
   PlanPtr ProjectColumns(const Relation& relation);
   Relation ProjectColumnsAndOrder(const Relation& relation);
   ExpressionImporter MakeImporter(const Relation& input) const { return {database_, input.columns}; }
+  // `order`, and then the keys by which `input` breaks its ties.
+  std::vector<SortKey> AppendTieOrder(std::vector<SortKey> order, const Relation& input) const;
 
   Relation ImportScan(const Json& json);
   Relation ImportDummyScan(const Json& json);
@@ -58,6 +62,7 @@ class OperatorImporter {
 
   PublicDatabase& database_;
   const Federation& federation_;
+  const ImportOptions& options_;
   PlanBuilder builder_;
   std::map<uint64_t, Relation> ctes_;       // by DuckDB's table index
   std::vector<CorrelationDomain> domains_;  // of the enclosing correlated subqueries, innermost last

@@ -29,12 +29,7 @@ std::vector<SqlType> ListTypes(const PlanPtr& plan) {
   return types;
 }
 
-bool IsPlaceholder(const PlanPtr& plan) {
-  const auto* scan = plan->GetIf<Scan>();
-  return scan != nullptr && scan->table.empty();
-}
-
-bool ReadsWorkingTable(const PlanPtr& plan) { return std::ranges::any_of(ListNodes(plan), IsPlaceholder); }
+bool ReadsWorkingTable(const PlanPtr& plan) { return std::ranges::any_of(ListNodes(plan), IsWorkingTable); }
 
 std::vector<SqlRow> EvaluatePublicRecursion(PlanAnalyzer& analyzer, const RecursiveCte& cte) {
   std::vector<SqlRow> result;
@@ -59,7 +54,7 @@ std::vector<SqlRow> EvaluatePublicRecursion(PlanAnalyzer& analyzer, const Recurs
     if (rows.empty()) return result;
     result.insert(result.end(), rows.begin(), rows.end());
     plan = TransformBottomUp(cte.step, [&](const PlanPtr& node) {
-      return IsPlaceholder(node) ? MakeNode(Values{rows}, {}, node->columns) : node;
+      return IsWorkingTable(node) ? MakeNode(Values{rows}, {}, node->columns) : node;
     });
   }
   throw UserError(
@@ -122,7 +117,8 @@ class RecursionUnroller {
   PlanPtr BindWorkingTable(const PlanPtr& node, const PlanPtr& rows) {
     std::vector<PlanColumn> columns = node->columns;
     columns.push_back(rows->columns.back());
-    if (IsPlaceholder(node)) return MakeNode(Project{MakeColumns(rows->columns)}, {rows}, std::move(columns));
+    if (IsWorkingTable(node))
+      return MakeNode(Project{MakeColumns(rows->columns)}, {rows}, std::move(columns));
     std::vector<PlanPtr> inputs = node->inputs;
     const auto input = std::ranges::find_if(inputs, ReadsWorkingTable);
     const auto* join = node->GetIf<Join>();
@@ -251,20 +247,31 @@ class RecursionUnroller {
 
 }  // namespace
 
-PlanPtr ExpandRecursiveCte(PlanBuilder& builder, const RecursiveCte& cte) {
-  PlanAnalyzer& analyzer = builder.GetAnalyzer();
-  const PlanPtr both = builder.AddUnion({cte.anchor, cte.step});
-  bool is_public = true;
-  for (const PlanPtr& node : ListNodes(both)) {
-    const auto* scan = node->GetIf<Scan>();
-    if (scan == nullptr) continue;
-    if (!IsPlaceholder(node)) {
-      is_public &= analyzer.GetCatalog().federation.tables.at(scan->table).is_public;
-    } else if (scan->column_indexes.front() != cte.working_table_id) {
-      RefuseConstruct("a recursive CTE in a correlated subquery",
-                      "define it at the top of the query, and join it");
+bool IsWorkingTable(const PlanPtr& plan) {
+  const auto* scan = plan->GetIf<Scan>();
+  return scan != nullptr && scan->table.empty();
+}
+
+void CheckUncorrelated(const RecursiveCte& cte) {
+  for (const PlanPtr& part : {cte.anchor, cte.step}) {
+    for (const PlanPtr& node : ListNodes(part)) {
+      if (IsWorkingTable(node) && node->GetIf<Scan>()->column_indexes.front() != cte.working_table_id) {
+        RefuseConstruct("a recursive CTE in a correlated subquery",
+                        "define it at the top of the query, and join it");
+      }
     }
   }
+}
+
+PlanPtr ExpandRecursiveCte(PlanBuilder& builder, const RecursiveCte& cte) {
+  CheckUncorrelated(cte);
+  PlanAnalyzer& analyzer = builder.GetAnalyzer();
+  const PlanPtr both = builder.AddUnion({cte.anchor, cte.step});
+  const bool is_public = std::ranges::all_of(ListNodes(both), [&](const PlanPtr& node) {
+    const auto* scan = node->GetIf<Scan>();
+    return scan == nullptr || IsWorkingTable(node) ||
+           analyzer.GetCatalog().federation.tables.at(scan->table).is_public;
+  });
   if (!ReadsWorkingTable(cte.step)) return cte.keeps_duplicates ? both : RemoveDuplicates(builder, both);
   const uint64_t max_depth = analyzer.GetCatalog().federation.limits.max_recursion_depth;
   if (!is_public) return RecursionUnroller(builder, cte).UnrollSteps(max_depth);

@@ -19,6 +19,11 @@ struct RecursiveCte {
   bool keeps_duplicates = true;
 };
 
+// Whether `plan` is a result of AddDomainPlaceholder, which in an uncorrelated step is its working table.
+bool IsWorkingTable(const PlanPtr& plan);
+// Throws UserError if `cte` reads a column of an outer query.
+void CheckUncorrelated(const RecursiveCte& cte);
+
 // Throws UserError if `cte` is correlated, or if its step reads a private or large table and does not apply
 // to each row of the working table separately.
 PlanPtr ExpandRecursiveCte(PlanBuilder& builder, const RecursiveCte& cte);

@@ -9,7 +9,7 @@
 #include "compiler/passes/normalize/unify_repeated_subplans.h"
 #include "compiler/passes/numeric/double_sums.h"
 #include "plan/canonical_plan.h"
-#include "plan/sql_printer.h"
+#include "server/postgres/answer_tables/answer_catalog.h"
 #include "server/postgres/answer_tables/answer_table.h"
 #include "server/postgres/answer_tables/direct_evaluation.h"
 #include "server/postgres/answer_tables/join_conditions.h"
@@ -18,13 +18,6 @@
 
 namespace tercet::postgres {
 namespace {
-
-// Exceeds the rows of a table, and the bytes of a string, that one query can load.
-constexpr uint64_t kSizeBound = uint64_t{1} << 31;
-
-std::string FormatOrdinalTableName(const std::string& report_name) {
-  return fmt::format("{}.{}", kOrdinalSchema, QuoteIdentifier(report_name));
-}
 
 AnswerSchema AddOrdinalColumns(AnswerSchema schema) {
   for (auto& [name, columns] : schema) {
@@ -58,24 +51,6 @@ std::string FormatOrderedViews(const AnswerSchema& ordinal_schema) {
   return sql;
 }
 
-// Private tables of one owner. The compiler assumes only the types, and that the last column is unique.
-Catalog MakeAnswerCatalog(const AnswerSchema& schema) {
-  const std::string owner = "recipient";
-  Catalog catalog;
-  catalog.federation.organizations[owner];
-  catalog.federation.limits.max_recursion_depth = kMaxAnswerRecursionDepth;
-  for (const auto& [name, columns] : schema) {
-    TableDefinition& table = catalog.federation.tables[name] = {.name = name, .owners = {owner}};
-    Manifest& manifest = catalog.manifests[name][owner] = {.row_bound = kSizeBound};
-    for (size_t index = 0; index < columns.column_names.size(); ++index) {
-      table.columns.push_back({columns.column_names[index], columns.column_types[index]});
-      manifest.columns.push_back({.max_length = kSizeBound});
-    }
-    table.unique_keys = {{table.columns.size() - 1}};
-  }
-  return catalog;
-}
-
 // The passes of OptimizeQuery that define results. The others divide a plan among organizations.
 PlanPtr ApplyDefiningPasses(const PlanPtr& imported, PlanAnalyzer& analyzer) {
   Decisions decisions;
@@ -95,17 +70,26 @@ auto ReportRefusalAsUnsupported(const Function& function) {
   }
 }
 
-CompiledAnswerQuery ImportAnswerQuery(PublicDatabase& database, const Catalog& catalog,
+CompiledAnswerQuery ImportAnswerQuery(PublicDatabase& database, const AnswerSchema& ordinal_schema,
                                       const std::string& sql) {
+  AnswerCatalog catalog;
+  for (const auto& [name, columns] : ordinal_schema) catalog.AddTable(name, columns);
   ReportRefusalAsUnsupported([&] { return importer::CheckStatement(database, sql); });
-  const BoundQuery bound = BindQuery(database, catalog.federation, sql);
-  PlanAnalyzer analyzer(catalog, database);
+  const BoundQuery bound = BindQuery(database, catalog.GetCatalog().federation, sql);
+  const PlanMapper apply_passes = [&](const PlanPtr& imported) {
+    PlanAnalyzer analyzer(catalog.GetCatalog(), database);
+    return ApplyDefiningPasses(imported, analyzer);
+  };
+  const ImportOptions options{
+      .breaks_ties_by_input_order = true,
+      .list_recursive_rows = [&](importer::PlanBuilder& builder, const importer::RecursiveCte& cte) {
+        return catalog.AddRecursiveCte(builder, cte, apply_passes);
+      }};
   const PlanPtr plan = ReportRefusalAsUnsupported(
-      [&] { return ApplyDefiningPasses(ImportUnruledQuery(database, catalog, bound).root, analyzer); });
-  CompiledAnswerQuery compiled{
-      .columns = {bound.column_names, bound.column_types},
-      .sql = PrintPlan(MoveComparisonsIntoJoins(plan), {.get_table_source = FormatOrdinalTableName}),
-      .guarded_sql = PrintPlan(plan, {.get_table_source = FormatOrdinalTableName})};
+      [&] { return apply_passes(ImportUnruledQuery(database, catalog.GetCatalog(), bound, options).root); });
+  CompiledAnswerQuery compiled{.columns = {bound.column_names, bound.column_types},
+                               .sql = catalog.PrintStatement(plan, MoveComparisonsIntoJoins),
+                               .guarded_sql = catalog.PrintStatement(plan, std::identity())};
   if (compiled.guarded_sql == compiled.sql) compiled.guarded_sql.clear();
   return compiled;
 }
@@ -117,11 +101,6 @@ CompiledAnswerQuery MakeDirectQuery(PublicDatabase& database, const std::string&
     compiled.columns.column_types.push_back(ParseType(type_name));
   }
   return compiled;
-}
-
-bool HasRecursiveCte(const std::string& sql) {
-  return std::ranges::any_of(TokenizeSql(sql),
-                             [](const SqlToken& token) { return token.Matches("recursive"); });
 }
 
 }  // namespace
@@ -160,10 +139,8 @@ CompiledAnswerQuery CompileAnswerQuery(const AnswerSchema& schema, const std::st
                                        int64_t unix_time) {
   const AnswerSchema ordinal_schema = AddOrdinalColumns(schema);
   PublicDatabase database(FormatTimeMacros(unix_time) + FormatOrderedViews(ordinal_schema));
-  // The importer unrolls a recursion, and so limits its steps.
-  if (HasRecursiveCte(sql) && CanEvaluateDirectly(database, sql)) return MakeDirectQuery(database, sql);
   try {
-    return ImportAnswerQuery(database, MakeAnswerCatalog(ordinal_schema), sql);
+    return ImportAnswerQuery(database, ordinal_schema, sql);
   } catch (const PostgresError& error) {
     if (error.GetCode() != sqlstate::kFeatureNotSupported || !CanEvaluateDirectly(database, sql)) throw;
     return MakeDirectQuery(database, sql);

@@ -12,8 +12,6 @@
 
 namespace tercet::postgres {
 
-inline constexpr uint64_t kMaxAnswerRecursionDepth = 32;
-
 // The columns of each table, by its report's name.
 using AnswerSchema = std::map<std::string, RowSet>;
 

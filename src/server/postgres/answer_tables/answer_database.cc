@@ -6,7 +6,6 @@
 
 #include "common/ascii.h"
 #include "compiler/import/statement_check.h"
-#include "plan/expression_traits.h"
 #include "server/api/api_json.h"
 #include "server/postgres/answer_tables/answer_compiler.h"
 #include "server/postgres/answer_tables/answer_syntax.h"
@@ -159,13 +158,7 @@ json EncodeOutcome(const json& request) {
       throw EnvironmentError(error.what());
     std::string_view code = error.GetKind() == kData ? sqlstate::kDataException : sqlstate::kInvalidStatement;
     if (error.GetKind() == kLimitExceeded) code = sqlstate::kLimitExceeded;
-    std::string message = error.what();  // the lines after the first quote generated SQL
-    if (message.find(kBoundExceededMessage) != std::string::npos) {
-      message = fmt::format(
-          "a recursive CTE that reads an answer table has more than {} steps; use generate_series "
-          "with constant bounds",
-          kMaxAnswerRecursionDepth);
-    }
+    const std::string message = error.what();  // the lines after the first quote generated SQL
     return {{"code", code}, {"message", message.substr(0, message.find('\n'))}};
   }
 }

@@ -133,12 +133,21 @@ def case_forms_that_duckdb_answers_wrongly(federation: Federation) -> None:
 
 
 def case_ties_of_ordered_aggregates(federation: Federation) -> None:
-    """Ties of an aggregate's own order keep the order of the report."""
+    """Ties of an aggregate's own order, of a subquery's, and of extremes keep the order of the report."""
+    statements = {
+        "SELECT string_agg(id, '' ORDER BY business_date), arg_max(id, business_date) FROM {}": (
+            "9876543210",
+            9,
+        ),
+        "SELECT first(id ORDER BY id % 2), last(id ORDER BY id % 2), mode(id) FROM {}": (8, 1, 9),
+        "SELECT arg_min(nullif(id, 8), id % 2), arg_max(id, nullif(id % 3, 2)) FROM {}": (6, 7),
+        "SELECT arg_max(id, (business_date, id % 2)) FROM {}": (9,),
+        "SELECT DISTINCT arg_min(id, id % 2) OVER (PARTITION BY business_date) FROM {}": (8,),
+        "SELECT string_agg(id, '') FROM (FROM {} ORDER BY id % 2)": ("8642097531",),
+    }
     with open_report(federation, "SELECT id FROM loans ORDER BY id DESC") as connection:
-        sql = (
-            "SELECT string_agg(id, '' ORDER BY business_date), arg_max(id, business_date) FROM answers.report"
-        )
-        check_sql(connection, sql, None, [("9876543210", 9)])
+        for sql, expected_row in statements.items():
+            check_sql(connection, sql.format("answers.report"), None, [expected_row])
 
 
 def case_lead_over_outer_join(federation: Federation) -> None:
@@ -160,6 +169,24 @@ def case_row_order_in_recursive_statement(federation: Federation) -> None:
     with open_report(federation, "SELECT id FROM loans ORDER BY id DESC") as connection:
         for keyword in ("", "RECURSIVE"):
             check_sql(connection, sql.format(keyword), None, [("9876543210",)])
+
+
+def case_deep_recursion_means_what_a_report_would(federation: Federation) -> None:
+    """A recursion of 100 steps keeps the orders of the report and of its steps, and has the corrections."""
+    cte = "WITH RECURSIVE s(x) AS (SELECT min(id) + 200 FROM {0} UNION ALL SELECT x - 2 FROM s WHERE x > 0) "
+    statements = {
+        "SELECT string_agg(id, '') FROM {0} LEFT JOIN s ON id = x": "9876543210",
+        "SELECT string_agg(x, '') FROM s WHERE x IN (SELECT id FROM {0})": "86420",
+        "SELECT count(*) FROM {0} JOIN s ON id = x WHERE code::INTEGER > 0": 4,
+        "SELECT sum(0.1::DOUBLE) FROM s WHERE x > 0": 10.0,
+        """, t(step, total) AS (SELECT 0, 0::DOUBLE UNION ALL
+                                SELECT step + 1, sum(0.1::DOUBLE) FROM t, {0} WHERE step < 40 GROUP BY step)
+           SELECT max(total) FROM t""": 1.0,
+    }
+    report_sql = "SELECT id, if(id = 7, 'x', id::VARCHAR) AS code FROM loans ORDER BY id DESC"
+    with open_report(federation, report_sql) as connection:
+        for sql, value in statements.items():
+            check_sql(connection, (cte + sql).format("answers.report"), None, [(value,)])
 
 
 def case_limit_of_many_to_many_join(federation: Federation) -> None:

@@ -1,0 +1,23 @@
+// What an import may do if one process evaluates the whole plan in cleartext, as on answer tables.
+#pragma once
+
+#include <functional>
+
+#include "plan/plan.h"
+
+namespace tercet {
+
+namespace importer {
+class PlanBuilder;
+struct RecursiveCte;
+}  // namespace importer
+
+struct ImportOptions {
+  // The order of a subquery also breaks the ties of an ORDER BY, of an ordered call, and of arg_min, arg_max
+  // and mode. On shares, each further sort key would have a cost.
+  bool breaks_ties_by_input_order = false;
+  // If set, replaces ExpandRecursiveCte. Returns the rows of the CTE, with their position as one more column.
+  std::function<PlanPtr(importer::PlanBuilder&, const importer::RecursiveCte&)> list_recursive_rows;
+};
+
+}  // namespace tercet

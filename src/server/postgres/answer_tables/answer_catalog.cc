@@ -1,0 +1,86 @@
+#include "server/postgres/answer_tables/answer_catalog.h"
+
+#include <fmt/format.h>
+
+#include <numeric>
+
+#include "plan/sql_printer.h"
+#include "server/postgres/answer_tables/answer_table.h"
+
+namespace tercet::postgres {
+namespace {
+
+// Exceeds the rows of a table, and the bytes of a string, that one query can load.
+constexpr uint64_t kSizeBound = uint64_t{1} << 31;
+constexpr const char* kOwner = "recipient";
+// A report has the name of a file, which cannot contain a slash.
+constexpr std::string_view kResultPrefix = "recursion/";
+constexpr std::string_view kWorkingTablePrefix = "working/";
+
+Scan MakeFullScan(std::string table, size_t column_count) {
+  Scan scan{std::move(table), std::vector<size_t>(column_count)};
+  std::iota(scan.column_indexes.begin(), scan.column_indexes.end(), 0);
+  return scan;
+}
+
+std::string FormatWorkingTableName(const std::string& table) {
+  return fmt::format("{}{}", kWorkingTablePrefix, table);
+}
+
+}  // namespace
+
+std::string FormatOrdinalTableName(const std::string& report_name) {
+  return fmt::format("{}.{}", kOrdinalSchema, QuoteIdentifier(report_name));
+}
+
+void AnswerCatalog::AddTable(const std::string& name, const RowSet& columns) {
+  catalog_.federation.organizations[kOwner];
+  TableDefinition& table = catalog_.federation.tables[name] = {.name = name, .owners = {kOwner}};
+  Manifest& manifest = catalog_.manifests[name][kOwner] = {.row_bound = kSizeBound};
+  for (size_t index = 0; index < columns.column_names.size(); ++index) {
+    table.columns.push_back({columns.column_names[index], columns.column_types[index]});
+    manifest.columns.push_back({.max_length = kSizeBound});
+  }
+  table.unique_keys = {{table.columns.size() - 1}};
+}
+
+PlanPtr AnswerCatalog::AddRecursiveCte(importer::PlanBuilder& builder, const importer::RecursiveCte& cte,
+                                       const PlanMapper& apply_passes) {
+  importer::CheckUncorrelated(cte);
+  RowSet columns;
+  std::ranges::transform(cte.anchor->columns, std::back_inserter(columns.column_types), &PlanColumn::type);
+  columns.column_types.push_back(kBigintType);
+  for (ColumnId index = 0; index < columns.column_types.size(); ++index)
+    columns.column_names.push_back(GetSqlColumnName(index));
+  const std::string table = fmt::format("{}{}", kResultPrefix, recursive_ctes_.size());
+  const std::string working_table = FormatWorkingTableName(table);
+  AddTable(table, columns);
+  AddTable(working_table, columns);
+  const PlanPtr step = TransformBottomUp(cte.step, [&](const PlanPtr& node) {
+    return importer::IsWorkingTable(node)
+               ? MakeNode(MakeFullScan(working_table, node->columns.size()), {}, node->columns)
+               : node;
+  });
+  recursive_ctes_[table] = {.anchor = apply_passes(cte.anchor),
+                            .step = apply_passes(step),
+                            .keeps_duplicates = cte.keeps_duplicates};
+  return builder.AddLeaf(MakeFullScan(table, columns.column_types.size()), columns.column_types);
+}
+
+std::string AnswerCatalog::PrintStatement(const PlanPtr& plan, const PlanMapper& rewrite) const {
+  return PrintPlan(rewrite(plan), {.get_table_source = [&](const std::string& table) {
+                     return PrintTableSource(table, rewrite);
+                   }});
+}
+
+std::string AnswerCatalog::PrintTableSource(const std::string& table, const PlanMapper& rewrite) const {
+  if (table.starts_with(kWorkingTablePrefix)) return QuoteIdentifier(table);
+  if (!table.starts_with(kResultPrefix)) return FormatOrdinalTableName(table);
+  const importer::RecursiveCte& cte = recursive_ctes_.at(table);
+  return fmt::format(
+      "(WITH RECURSIVE {0} AS (FROM ({1}) UNION {2} FROM ({3})) SELECT *, row_number() OVER () FROM {0})",
+      QuoteIdentifier(FormatWorkingTableName(table)), PrintStatement(cte.anchor, rewrite),
+      cte.keeps_duplicates ? "ALL" : "", PrintStatement(cte.step, rewrite));
+}
+
+}  // namespace tercet::postgres
