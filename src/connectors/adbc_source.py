@@ -1,6 +1,9 @@
 """Any database with an ADBC driver. One statement reads the table, since ADBC has no shared snapshots."""
 
+import re
+
 import pyarrow
+import pyarrow.parquet
 
 import postgresql_source
 from adbc_database import DATABASE_KEYS, Database, quote_identifier
@@ -11,9 +14,14 @@ KEYS = DATABASE_KEYS
 HAS_VERSIONS = False
 # By type, the condition of the values that DuckDB's driver, or their conversion to Parquet, would change.
 DUCKDB_LOSSY_CONDITIONS = {
+    "BIGNUM": "TRUE",  # it and BIT arrive in their internal encoding
+    "BIT": "TRUE",
+    # Arrow's nanoseconds overflow within this hour.
+    "INTERVAL": "abs(date_part('hour', {})) >= 2562047",
     "TIME WITH TIME ZONE": "date_part('timezone', {}) <> 0",
     "TIMESTAMP_S": "isinf({})",
     "UHUGEINT": "TRY_CAST({} AS HUGEINT) IS NULL",
+    "VARIANT": "TRUE",
 }
 
 
@@ -51,23 +59,41 @@ def check_sqlite_storage_classes(database: Database, schema: pyarrow.Schema) -> 
             )
 
 
-def check_duckdb_values(database: Database, names: list[str]) -> None:
-    location = database.request.location
-    for column in database.query_rows(f"DESCRIBE SELECT * FROM {location}"):
-        name, type_name = column["column_name"], column["column_type"]
-        for lossy_type, condition in DUCKDB_LOSSY_CONDITIONS.items():
-            if name not in names or lossy_type not in type_name or type_name.startswith("ENUM("):
-                continue
-            quoted_name = quote_identifier(name)
-            # The members of a nested type are not inspected.
-            condition = condition.format(quoted_name) if type_name == lossy_type else "TRUE"
-            if database.query_rows(
-                f"SELECT 1 FROM {location} WHERE {quoted_name} IS NOT NULL AND {condition} LIMIT 1"
-            ):
-                raise UserError(
-                    f"column {name} has a {type_name} that DuckDB's driver may change; "
-                    "cast it to VARCHAR in a view"
-                )
+def check_duckdb_values(database: Database, name: str, type_name: str) -> None:
+    quoted_name = quote_identifier(name)
+    unquoted_type = re.sub(r"'[^']*'|\"[^\"]*\"", "", type_name)  # without ENUM values and quoted field names
+    for lossy_type, condition in DUCKDB_LOSSY_CONDITIONS.items():
+        # A space follows the name of a field.
+        if not re.search(rf"\b{lossy_type}($|[,)\[])", unquoted_type):
+            continue
+        # The members of a nested type are not inspected.
+        condition = condition.format(quoted_name) if type_name == lossy_type else "TRUE"
+        condition += f" AND {quoted_name} IS NOT NULL"
+        if database.query_rows(f"SELECT 1 FROM {database.request.location} WHERE {condition} LIMIT 1"):
+            raise UserError(
+                f"column {name} has a {type_name} that DuckDB's driver may change; "
+                "cast it to VARCHAR in a view"
+            )
+
+
+def format_duckdb_select_list(database: Database) -> str:
+    """Check the table's columns, and omit the others, whose types the driver may lack."""
+    columns = database.query_rows(f"DESCRIBE SELECT * FROM {database.request.location}")
+    type_names = {column["column_name"]: column["column_type"] for column in columns}
+    names = database.request.select_columns(type_names)
+    for name in names:
+        check_duckdb_values(database, name, type_names[name])
+    return ", ".join(map(quote_identifier, names))
+
+
+def check_parquet_types(schema: pyarrow.Schema) -> None:
+    for field in schema:
+        try:
+            pyarrow.parquet.ParquetWriter(pyarrow.BufferOutputStream(), pyarrow.schema([field])).close()
+        except pyarrow.ArrowNotImplementedError as error:
+            raise UserError(
+                f"column {field.name} has the unsupported type {field.type}; cast it to VARCHAR in a view"
+            ) from error
 
 
 def read_shard(request: Request) -> Result:
@@ -77,7 +103,8 @@ def read_shard(request: Request) -> Result:
         return postgresql_source.read_relation(database)
     writer = ShardWriter(request)
     # Dialects differ in how they quote column names.
-    with database.open_reader(f"SELECT * FROM {request.location}") as reader:
+    select_list = format_duckdb_select_list(database) if vendor_name.lower() == "duckdb" else "*"
+    with database.open_reader(f"SELECT {select_list} FROM {request.location}") as reader:
         names = request.select_columns(reader.schema.names)
         indices = [index for index, name in enumerate(reader.schema.names) if name in names]
 
@@ -86,9 +113,8 @@ def read_shard(request: Request) -> Result:
 
         empty_columns = [pyarrow.nulls(0, field.type) for field in reader.schema]
         schema = convert_batch(pyarrow.record_batch(empty_columns, reader.schema.names)).schema
+        check_parquet_types(schema)
         writer.write_file(f"shard {request.shard_index}", schema, map(convert_batch, reader))
     if vendor_name == "SQLite":
         check_sqlite_storage_classes(database, schema)
-    if vendor_name.lower() == "duckdb":
-        check_duckdb_values(database, names)
     return writer.get_result()

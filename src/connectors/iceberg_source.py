@@ -23,7 +23,7 @@ from pyiceberg.manifest import FileFormat
 from pyiceberg.schema import Schema
 from pyiceberg.serializers import FromInputFile
 from pyiceberg.table import StaticTable, Table
-from pyiceberg.table.refs import SnapshotRefType
+from pyiceberg.table.refs import MAIN_BRANCH, SnapshotRefType
 from pyiceberg.transforms import IdentityTransform
 from pyiceberg.types import TimestampNanoType, TimestamptzNanoType
 
@@ -92,11 +92,26 @@ def load_table(request: Request) -> Table:
         raise UserError(f"there is no such Iceberg table: {error}") from error
 
 
+def find_current_snapshot_id(table: Table) -> int | None:
+    """Table.current_snapshot also returns None if the metadata lacks the snapshot that it names."""
+    snapshot_id: int | None = table.metadata.current_snapshot_id
+    main_branch = table.refs().get(MAIN_BRANCH)
+    if main_branch is not None and main_branch.snapshot_id != snapshot_id:
+        cause = f"its current-snapshot-id is not {main_branch.snapshot_id}, that of the branch {MAIN_BRANCH}"
+    elif snapshot_id is not None and table.snapshot_by_id(snapshot_id) is None:
+        cause = f"it lacks its current snapshot {snapshot_id}"
+    else:
+        return snapshot_id
+    raise UserError(
+        f"{table.metadata_location} is inconsistent: {cause}; "
+        "restore it, or read another snapshot with --source-version"
+    )
+
+
 def find_snapshot_id(table: Table, version: str) -> int | None:
-    """None if the table has never been written."""
+    """None if the table's main branch has never been written."""
     if not version:
-        snapshot = table.current_snapshot()
-        return int(snapshot.snapshot_id) if snapshot else None
+        return find_current_snapshot_id(table)
     snapshot = table.snapshot_by_name(version)
     if snapshot is None and version.isdecimal():
         snapshot = table.snapshot_by_id(int(version))

@@ -432,6 +432,31 @@ def test_iceberg_manifest_that_is_cut_after_a_block_is_refused(bank, lake, file,
     assert "; restore it" in bank.add_snapshot(f"local.{name}", expected_exit_code=1)
 
 
+@pytest.mark.parametrize(
+    "change",
+    [
+        'metadata["snapshots"].pop()',
+        'metadata.pop("current-snapshot-id")',
+        'metadata["current-snapshot-id"] = metadata["snapshots"][0]["snapshot-id"]',
+    ],
+)
+def test_iceberg_metadata_without_its_current_snapshot_is_refused(bank, lake, change):
+    name = f"inconsistent_{uuid.uuid4().hex}"
+    lake.declare_local_catalog()
+    lake.run_script(f'create_local_table("{name}", make_rows(0, 3).schema)')
+    assert ": 0 rows" in bank.add_snapshot(f"local.{name}")
+    lake.run_script(f"""
+        import json
+        table = catalog.load_table("local.{name}")
+        table.append(make_rows(0, 3))
+        table.append(make_rows(3, 6))
+        with open(table.metadata_location.removeprefix("file://"), "r+") as file:
+            metadata = json.load(file)
+            {change}
+            file.seek(0), json.dump(metadata, file), file.truncate()""")
+    assert "is inconsistent" in bank.add_snapshot(f"local.{name}", expected_exit_code=1)
+
+
 def test_iceberg_manifest_list_without_totals_that_is_cut_after_a_block_is_refused(bank, lake):
     lake.declare_local_catalog()
     lake.run_script("""
