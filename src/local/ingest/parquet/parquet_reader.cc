@@ -46,6 +46,18 @@ std::string FormatUtf8Check(const std::string& blob) {
   return fmt::format("(list_transform([0], lambda unused: try(strlen(decode({}))))[1] IS NOT NULL)", blob);
 }
 
+// A text with a fraction or an exponent stands for the nearest value of the floating-point `type`, as 0.1
+// does. An integer must have that value's digits: all of them, or its shortest ones followed by zeros.
+std::string FormatIntegerRoundingCheck(const std::string& text, const SqlType& type) {
+  const std::string value = fmt::format("abs({})", FormatTextCast(text, type));
+  const auto extract_digits = [](const std::string& number) {
+    return fmt::format(R"(trim(regexp_replace({}, 'e.*|[^0-9]', '', 'g'), '0'))", number);
+  };
+  return fmt::format(R"(if({} > {} AND regexp_full_match({}, '[+-]?\d+'), {} IN ({}, {}), TRUE))", value,
+                     type == kDoubleType ? "1e15" : "1e7", text, extract_digits(text),
+                     extract_digits(value + "::VARCHAR"), extract_digits("printf('%.0f', " + value + ")"));
+}
+
 struct Conversion {
   std::string result;
   std::string exactness = "TRUE";  // for a non-NULL value
@@ -70,6 +82,8 @@ Conversion ConvertValue(const std::string& value, const SqlType& source, const S
     std::string exactness = FormatExactnessCheck(text, target);
     if (IsIntegerOrDecimal(target) && target.scale < 3)  // 1.500 may mean 1500
       exactness += fmt::format(R"( AND NOT regexp_full_match({}, '[+-]?[1-9]\d?\d?\.\d\d\d'))", text);
+    if (target == kDoubleType || target.name == "FLOAT")
+      exactness += " AND " + FormatIntegerRoundingCheck(text, target);
     return {FormatTextCast(text, target), exactness};
   }
   if (!(IsNumeric(source) && IsNumeric(target)) &&

@@ -106,6 +106,23 @@ TEST_F(ParquetSourceReaderTest, ConvertsAWideDecimalToADoubleThatKeepsItsDigits)
   EXPECT_THAT(ReadValue("DOUBLE"), HasSubstr("without loss"));
 }
 
+TEST_F(ParquetSourceReaderTest, RefusesAnIntegerTextThatAFloatingPointTypeWouldRound) {
+  const std::vector<std::array<std::string, 3>> cases = {
+      {"9007199254740993", "DOUBLE", "without loss"},
+      {"-12345678901234567890", "DOUBLE", "without loss"},
+      {"16777217", "FLOAT", "without loss"},
+      {"9007199254740994", "DOUBLE", "9007199254740994.0"},
+      {"-12345678901234567168", "DOUBLE", "-1.2345678901234567e+19"},
+      {"12345678901234567000", "DOUBLE", "1.2345678901234567e+19"},
+      {"+0100000000000000000000000", "DOUBLE", "1e+23"},
+      {"0.10000000000000001", "DOUBLE", "0.1"},
+      {"16777218", "FLOAT", "16777218.0"}};
+  for (const auto& [text, type, expected] : cases) {
+    WriteRow(fmt::format("'{}' AS v", text));
+    EXPECT_THAT(ReadValue(type), testing::EndsWith(expected)) << text;
+  }
+}
+
 TEST_F(ParquetSourceReaderTest, AcceptsOnlyMidnightInADateText) {
   WriteRow("1 AS other");
   EXPECT_EQ(ReadValue("DATE", "v=2026-01-02T00:00:00/part.parquet"), "2026-01-02");
