@@ -1,9 +1,8 @@
 #include "local/ingest/csv/csv_title.h"
 
-#include <fnmatch.h>
-
 #include <algorithm>
 #include <optional>
+#include <regex>
 #include <set>
 #include <utility>
 
@@ -52,12 +51,15 @@ bool IsNumberOrDate(std::string_view text) {
   return text.find_first_not_of("0123456789.,-/") == std::string_view::npos && HasDigit(text);
 }
 
-// Whether the only comma of `line` is that of a date, as in `As of December 31, 2026`.
-bool HasOnlyCommaOfDate(const std::string& line) {
-  constexpr const char* kPattern =
-      "?(* )@(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)*([a-z.]) [0-9]?([0-9]), [12][09][0-9][0-9]*";
-  return line.size() <= kMaxDateLineBytes && std::ranges::count(line, ',') == 1 &&
-         fnmatch(kPattern, line.c_str(), FNM_EXTMATCH | FNM_CASEFOLD) == 0;
+// Replaces each date by a letter: the commas of `Thursday, December 31, 2026` are no separators, and the
+// digits of `Run date: 2026-12-31` are no identifier.
+std::string MaskDates(const std::string& line) {
+  static const std::regex kDate(
+      R"(\b(((mon|tues|wednes|thurs|fri|satur|sun)day, )?(\d\d? )?)"
+      R"((jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z.]*( \d\d?,)? [12][09]\d\d)"
+      R"(|\d{4}-\d\d-\d\d|\d\d?[./]\d\d?[./]\d{4})([ T]\d\d?:\d\d(:\d\d)?)?\b)",
+      std::regex::icase);
+  return line.size() <= kMaxDateLineBytes ? std::regex_replace(line, kDate, "x") : line;
 }
 
 class TitleChecker {
@@ -117,10 +119,10 @@ class TitleChecker {
     for (size_t index = 0; index < lines_.size(); ++index) {
       if (index > 0 && IsNumberOrDate(lines_[index - 1].text) && IsNumberOrDate(lines_[index].text))
         return first_index.value_or(index - 1);
-      const CsvRecord record = ParseFields(lines_[index].text, separator);
+      const std::string text = MaskDates(lines_[index].text);
+      const CsvRecord record = ParseFields(text, separator);
       const size_t value_count = CountFilledFields(record);
       if (value_count == 0 || record.fields.size() == 1) continue;
-      if (separator == "," && HasOnlyCommaOfDate(lines_[index].text)) continue;
       // Only the header's separator may be padding. Another one may precede the NULL of a row.
       if (value_count == 1 && !has_unknown_key && (!first_index || separator == layout_.dialect.separator))
         continue;

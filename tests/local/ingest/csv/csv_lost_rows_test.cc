@@ -123,6 +123,19 @@ TEST(CsvLostRowsTest, SkipsATitleOfTextsCommentsAndProperties) {
     EXPECT_EQ(ReadCsv(kAmount, title + "name;amount\nElm;5\n"), "Elm|5.00\n") << title;
 }
 
+TEST(CsvLostRowsTest, TellsDatesInATitleFromThoseOfAnEarlierExport) {
+  for (const std::string line :
+       {"Report date: 2026-12-31, 10:00", "Thursday, December 31, 2026", "Thursday, 31 December 2026",
+        "January 1, 2026 - December 31, 2026", "Printed: Dec 31, 2026 10:00, Page 1", "# 31.12.2026, 23:59"})
+    EXPECT_EQ(ReadCsv(kAmount, "Acme Bank, N.A.\n" + line + "\nname,amount\nElm,5\n"), "Elm|5.00\n") << line;
+  for (const std::string rows : {"2026-12-31,York", "\"December 31, 2026\",York", "Jan 1, 2026,Dec 31, 2026",
+                                 "Loan: 7 2026-12-31,York", "Day: 2026-12-30,York\nDay: 2026-12-31,Bath"}) {
+    EXPECT_THAT(ReadCsv(kAmount, "Tag,Ort\n" + rows + "\nname,amount\nElm,5\n"),
+                HasSubstr("state --title-lines"))
+        << rows;
+  }
+}
+
 TEST(CsvLostRowsTest, RefusesAnEarlierExportWhoseRowsStartLikePropertiesOrComments) {
   for (const std::string& first_export :
        {"Account;Ort;Wert\n" + RepeatRow("Loan: {0};York;x\n", 2),
