@@ -94,7 +94,9 @@ class SourceFederation:
 
 
 @contextmanager
-def run_source_federation(executable: Path, directory: Path, columns: str = "") -> Iterator[SourceFederation]:
+def run_source_federation(
+    executable: Path, directory: Path, columns: str = "", has_unique_key: bool = True
+) -> Iterator[SourceFederation]:
     """`columns` are appended to those of SmallFederation's table."""
     tercet = Tercet(executable, directory)
     # A connector may use these only if its declaration names them.
@@ -106,6 +108,9 @@ def run_source_federation(executable: Path, directory: Path, columns: str = "") 
     federation = SmallFederation(directory / "shops")
     schema_path = federation.directory / "schema.sql"
     schema_path.write_text(schema_path.read_text().replace(");", columns + ");"))
+    if not has_unique_key:
+        policy = federation.federation_file.read_text()
+        federation.federation_file.write_text(policy.replace('unique = [["sale_id"]]\n', ""))
     tercet.run("dev", "up", f"--federation={federation.federation_file}", "--workers=2", "--threads=1")
     tercet.environment["TERCET_CONFIG"] = str(directory / ".tercet" / "office" / "user.toml")
     try:

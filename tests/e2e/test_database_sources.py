@@ -1,5 +1,6 @@
 """`tercet snapshot add --source` from PostgreSQL, and from DuckDB as another ADBC driver."""
 
+import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
@@ -149,6 +150,41 @@ def test_duckdb_value_is_unchanged_or_refused(bank, tmp_path, value, expected_te
     assert bank.query_row(f"count(*) FILTER ({column} = '{expected_text}') AS n") == "1"
 
 
+def test_duckdb_type_is_converted_or_a_user_error(executable, tmp_path):
+    values = {
+        "duration": "INTERVAL '900 years -2562046 hours'",
+        "period": "{'TIMESTAMP_START': 1}",
+        "tags": "['TIMESTAMP_S, BIT'::ENUM('TIMESTAMP_S, BIT')]",
+        "customer": "'Alder'",
+    }
+    refused_values = [
+        ("customer", "union_value(a := 1)"),
+        ("customer", "1::VARIANT"),
+        ("customer", "'00000001'::BIT"),
+        ("customer", "7::BIGNUM"),
+        ("tags", "[INTERVAL 1 DAY]"),
+        ("tags", "['infinity'::TIMESTAMP_S]"),
+        ("duration", "INTERVAL '3000000 hours'"),
+    ]
+    with duckdb.connect(tmp_path / "core.duckdb") as connection:
+        items = ", ".join(f"{value} AS {column}" for column, value in values.items())
+        connection.execute(f"""
+            CREATE VIEW sales AS
+            SELECT 1 AS sale_id, 'EU' AS region, 1 AS amount, 1::VARIANT AS ignored, {items}""")
+        for index, (column, value) in enumerate(refused_values):
+            connection.execute(f"CREATE VIEW v{index} AS SELECT * REPLACE ({value} AS {column}) FROM sales")
+    columns = ", duration INTERVAL, period STRUCT(TIMESTAMP_START INTEGER), tags VARCHAR[]"
+    with run_source_federation(executable, tmp_path, columns) as bank:
+        uri = bank.write_credential("uri", str(tmp_path / "core.duckdb"))
+        driver = PROGRAMS.parent / "lib" / "libduckdb.so"
+        bank.declare_source("adbc", kind="adbc", driver=driver, entrypoint="duckdb_adbc_init", uri=uri)
+        for index, (column, _) in enumerate(refused_values):
+            error = bank.add_snapshot(f"v{index}", expected_exit_code=1)
+            assert f"column {column} " in error and "cast it to VARCHAR in a view" in error
+        bank.add_snapshot("sales")
+        assert bank.query_row(f"count(*) FILTER (duration = {values['duration']}) AS n") == "1"
+
+
 def test_failed_append_of_a_source_does_not_call_a_repetition_safe(bank, database):
     bank.tercet.run("dev", "kill", f"north/{WORKERS[1]}")
     messages = []
@@ -162,6 +198,38 @@ def test_failed_append_of_a_source_does_not_call_a_repetition_safe(bank, databas
     finally:
         bank.tercet.run("dev", "restart", f"north/{WORKERS[1]}")
     assert "only if `tercet snapshot list` shows no new version" in messages[-1]
+
+
+def test_append_without_a_receipt_is_not_repeated_from_a_changed_source(executable, tmp_path):
+    """A coordinator whose client got no confirmation has no receipt either."""
+    path = tmp_path / "core.duckdb"
+
+    def append_rows(location, ids, *options, expected_exit_code=0):
+        with duckdb.connect(path) as connection:
+            rows = f"SELECT * FROM ({SALES}) WHERE sale_id BETWEEN {ids[0]} AND {ids[1]}"
+            connection.execute(f"CREATE OR REPLACE TABLE {location} AS {rows}")
+        return bank.add_snapshot(location, "--append", *options, expected_exit_code=expected_exit_code)
+
+    def remove_receipts():
+        for directory in list((tmp_path / ".tercet" / "north").rglob("append_receipts")):
+            shutil.rmtree(directory)
+
+    with run_source_federation(executable, tmp_path, has_unique_key=False) as bank:
+        uri = bank.write_credential("uri", str(path))
+        driver = PROGRAMS.parent / "lib" / "libduckdb.so"
+        bank.declare_source("adbc", kind="adbc", driver=driver, entrypoint="duckdb_adbc_init", uri=uri)
+        bank.tercet.run("snapshot", "add", "sales", "--as=north", "--empty")
+        append_rows("today", (1, 100))
+        assert "201 rows in all" in append_rows("today", (1, 101))  # the first append was confirmed
+        remove_receipts()
+        append_rows("other", (1, 50))
+        for ids, shared_row_count in [((1, 102), 101), ((30, 60), 31), ((81, 2000), 21)]:
+            assert f"error: {shared_row_count} of the" in append_rows("today", ids, expected_exit_code=1)
+        assert "351 rows in all" in append_rows("today", (97, 196), "--as-of=2026-01-01")
+        remove_receipts()
+        assert "452 rows in all" in append_rows("today", (97, 197), "--as-of=2026-01-02")
+        remove_receipts()
+        assert "554 rows in all" in append_rows("today", (97, 198), "--allow-duplicate-files")
 
 
 def test_read_starts_again_after_a_worker_restart(bank, database):

@@ -16,9 +16,7 @@ namespace tercet {
 namespace {
 
 constexpr size_t kHashesPerSection = 1 << 20;
-// The rows of a small part of a new delivery may all recur by chance.
-constexpr uint64_t kMaxRecurringRowCount = 16;
-constexpr uint64_t kMaxRecurringRowPercent = 10;
+constexpr uint64_t kMaxRecurringRowCount = 16;  // of one file
 constexpr const char* kBaseSection = "base";
 
 std::string GetFileSection(size_t file_index) { return fmt::format("file_{}", file_index); }
@@ -111,7 +109,7 @@ TaskSummary RunHashTask(TaskDatabase& database, const SnapshotTaskContext& conte
 
 TaskSummary RunCompareTask(const SnapshotTaskContext& context) {
   std::map<std::string, HashCounts> counts = CountHashes(context);
-  const HashCounts& base_counts = counts[kBaseSection];
+  HashCounts& base_counts = counts[kBaseSection];
   const auto is_in_base = [&](const HashCounts::value_type& entry) {
     const auto base_entry = std::ranges::lower_bound(base_counts, entry);
     return base_entry != base_counts.end() && base_entry->first == entry.first;
@@ -120,6 +118,15 @@ TaskSummary RunCompareTask(const SnapshotTaskContext& context) {
   for (size_t index = 0; index < context.specification.request.files.size(); ++index) {
     if (!std::ranges::all_of(counts[GetFileSection(index)], is_in_base))
       summary.files_with_new_rows.insert(index);
+  }
+  for (size_t index = 0; index < context.specification.request.files.size(); ++index) {
+    for (const auto& [hash, count] : counts[GetFileSection(index)]) {
+      const auto base_entry = std::ranges::lower_bound(base_counts, hash, {}, &HashCounts::value_type::first);
+      if (base_entry == base_counts.end() || base_entry->first != hash) continue;
+      const uint64_t shared_count = std::min(count, base_entry->second);
+      base_entry->second -= shared_count;
+      summary.shared_row_count += shared_count;
+    }
   }
   return summary;
 }
@@ -146,6 +153,16 @@ std::optional<std::string> FindContainedFile(const Catalog& catalog, SnapshotReq
     contained_row_count += file.row_count;
   }
   return 100 * contained_row_count > kMaxRecurringRowPercent * total_row_count ? first_path : std::nullopt;
+}
+
+uint64_t CountSharedRows(const Catalog& catalog, SnapshotRequest request, const SnapshotJobRunner& run_job) {
+  std::erase_if(request.files, [](const SourceFile& file) { return file.row_count == 0; });
+  if (request.files.empty() || !request.base || CountSnapshotRows(*request.base) == 0) return 0;
+  request.compares_rows = true;
+  uint64_t row_count = 0;
+  for (const TaskSummary& summary : run_job(std::make_shared<const SnapshotJob>(catalog, request)))
+    row_count += summary.shared_row_count;
+  return row_count;
 }
 
 uint64_t HashReplacedRows(const Catalog& catalog, SnapshotRequest request, const SnapshotJobRunner& run_job) {

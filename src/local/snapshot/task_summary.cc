@@ -10,7 +10,8 @@ namespace tercet {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KeyOccurrence, key_check, values, source)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TaskSummary, segments, columns, fingerprint_counts, suspects, occurrences,
-                                   row_hashes, files_with_new_rows, public_rows, public_statistics)
+                                   row_hashes, files_with_new_rows, shared_row_count, public_rows,
+                                   public_statistics)
 
 void MergeColumnSummary(ColumnSummary& target, const ColumnSummary& source) {
   target.max_length = std::max(target.max_length, source.max_length);

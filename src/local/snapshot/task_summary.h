@@ -28,6 +28,7 @@ struct TaskSummary {
   std::vector<KeyOccurrence> occurrences;
   RowHashesByFile row_hashes;
   std::set<size_t> files_with_new_rows;  // indexes in SnapshotRequest::files
+  uint64_t shared_row_count = 0;         // of CountSharedRows
   // One of these two describes a public table.
   std::optional<std::vector<SqlRow>> public_rows;  // sorted
   std::optional<PublicTableStatistics> public_statistics;

@@ -74,12 +74,15 @@ struct SnapshotImport : AddSnapshotRequest {
   std::vector<SourceLocation> uploads;
   Manifest pinned_manifest;
   std::vector<SourceLocation> worker_files;
-  std::string table_layout;  // DescribeTableLayout at the client, to which the indexes above refer
+  std::string table_layout;        // DescribeTableLayout at the client, to which the indexes above refer
+  std::string source_description;  // the name and location of `source`; empty for files
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotImport, request_id, table, uploads, worker_patterns, worker_count,
-                                   pinned_manifest, is_dry_run, csv_format, is_append, replaced_dates,
-                                   allows_shrinking, allows_duplicate_files, business_date, allows_same_date,
-                                   worker_files, table_layout, covers_all_tables)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SnapshotImport, request_id, table, uploads, worker_patterns,
+                                                worker_count, pinned_manifest, is_dry_run, csv_format,
+                                                is_append, replaced_dates, allows_shrinking,
+                                                allows_duplicate_files, business_date, allows_same_date,
+                                                worker_files, table_layout, covers_all_tables,
+                                                source_description)
 
 // One attempt of a `snapshot add` command.
 struct DeliveryRequest {
@@ -144,6 +147,9 @@ inline constexpr Method<std::vector<SnapshotImport>, SourceListing> kFindSourceF
 // It takes as long as the data needs, provided that the client keeps calling kRenewDelivery.
 inline constexpr Method<DeliveryRequest, std::vector<AddedSnapshot>> kAddSnapshots{
     MakeLoaderMessageType("user.add_snapshots")};
+// The request is the request ID of an append from a source, whose confirmation the client has received.
+inline constexpr Method<std::string, NoBody> kAcknowledgeAppend{
+    MakeLoaderMessageType("user.acknowledge_append")};
 // The request is an attempt ID. A long poll, which also shows the client that the coordinator responds.
 inline constexpr Method<std::string, NoBody> kRenewDelivery{MakeLoaderMessageType("user.renew_delivery")};
 // The request is the worker's name.

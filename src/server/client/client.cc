@@ -237,6 +237,9 @@ std::vector<AddedSnapshot> Client::AddSnapshots(const std::vector<AddSnapshotReq
         GetTableToPublish(state_->GetFederation(), request.table, state_->coordinator.organization);
     imports.push_back({request, EncodeHex(GenerateRandomBytes(16)), {}, MakePinnedManifest(table, request)});
     imports.back().table = table.name;
+    if (!request.source.name.empty())
+      imports.back().source_description =
+          fmt::format("{} of source {}", request.source.location, request.source.name);
     // The pinned manifest would not cover a new column.
     const bool pins_columns =
         request.min_string_length > 0 || request.hides_few_values || request.hides_small_totals;
@@ -250,7 +253,9 @@ std::vector<AddedSnapshot> Client::AddSnapshots(const std::vector<AddSnapshotReq
   } catch (const EnvironmentError& error) {
     throw EnvironmentError(fmt::format("{}; {}", error.what(), delivery.DescribeFailureEffect()));
   }
-  if (!requests.empty() && !requests.front().is_dry_run) state_->WaitForSizeBounds();
+  if (requests.empty() || requests.front().is_dry_run) return snapshots;
+  state_->WaitForSizeBounds();
+  delivery.AcknowledgeSourceAppends();
   return snapshots;
 }
 

@@ -1,5 +1,7 @@
 #include "server/client/snapshot_delivery.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "common/crypto.h"
@@ -85,18 +87,32 @@ std::vector<AddedSnapshot> SnapshotDelivery::RunAttempt() {
   }
 }
 
+void SnapshotDelivery::AcknowledgeSourceAppends() const {
+  for (const SnapshotImport& entry : imports_) {
+    if (!entry.is_append || entry.source_description.empty()) continue;
+    try {
+      CallMethod(transport_, coordinator_, kAcknowledgeAppend, entry.request_id, {.timeout = timeout_});
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("the next append of {} will be checked for repeated rows: {}", entry.source_description,
+                   error.what());
+    }
+  }
+}
+
 std::string SnapshotDelivery::DescribeFailureEffect() const {
   if (!has_requested_commit_) return kNoSnapshotLoggedMessage;
   if (std::ranges::none_of(imports_, &SnapshotImport::is_append))
     return "the snapshot may have been logged, and repeating the command is safe";
+  if (std::ranges::any_of(imports_, &SnapshotImport::allows_duplicate_files))
+    return "the snapshot may have been logged, and --allow-duplicate-files would append its rows again; "
+           "repeating the command is safe only if `tercet snapshot list` shows no new version";
   if (std::ranges::any_of(imports_, [](const SnapshotImport& entry) { return !entry.source.name.empty(); }))
-    return "the snapshot may have been logged, and a source that has changed since would be appended again; "
-           "run the command again only if `tercet snapshot list` shows no new version";
-  if (std::ranges::none_of(imports_, &SnapshotImport::allows_duplicate_files))
-    return "the snapshot may have been logged, and repeating the command is safe: it refuses to append a "
-           "file twice";
-  return "the snapshot may have been logged, and --allow-duplicate-files would append its rows again; "
-         "repeating the command is safe only if `tercet snapshot list` shows no new version";
+    return "the snapshot may have been logged; a repetition refuses to append its rows twice, but if nearly "
+           "all "
+           "rows of the source may have changed, run the command again only if `tercet snapshot list` shows "
+           "no new version";
+  return "the snapshot may have been logged, and repeating the command is safe: it refuses to append a "
+         "file twice";
 }
 
 }  // namespace tercet

@@ -23,6 +23,9 @@ class SnapshotDelivery {
   // Uploads the files and has the coordinator add them. Repeat it after an EnvironmentError other than a
   // StallError. The result is parallel to `imports`.
   std::vector<AddedSnapshot> RunAttempt();
+  // The last step of a successful command. Without it, the coordinator compares the rows of the next append
+  // from the same source with the table's. A failure is only logged.
+  void AcknowledgeSourceAppends() const;
   // After the last failed attempt: whether the log may have the snapshots, and what a repetition does.
   std::string DescribeFailureEffect() const;
 

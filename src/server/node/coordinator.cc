@@ -35,6 +35,7 @@
 #include "server/coordinator/snapshots/snapshot_compaction.h"
 #include "server/coordinator/snapshots/snapshot_import.h"
 #include "server/coordinator/snapshots/snapshot_pruning.h"
+#include "server/coordinator/snapshots/source_appends.h"
 #include "server/coordinator/snapshots/source_discovery.h"
 #include "server/coordinator/workers/worker_links.h"
 #include "server/failover/mirror_sender.h"
@@ -226,6 +227,8 @@ class Coordinator : public Node {
       for (const SnapshotImport& snapshot : request.imports) CheckPendingSnapshot(context_, snapshot.table);
       return AddSnapshots(context_, replicas_, deliveries_, request);
     });
+    ServeWhenReady(kAcknowledgeAppend,
+                   [this](const std::string& request_id) { StoreAppendReceipt(context_, request_id); });
     ServeMethod(transport_, kRenewDelivery,
                 [this](const std::string& attempt_id) { deliveries_.RenewAttempt(attempt_id); });
     ServeWhenReady(kRetireWorker, [this](const std::string& name) {

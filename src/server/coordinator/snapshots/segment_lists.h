@@ -5,6 +5,7 @@
 // other list that the log lacks belongs to an entry that the log has lost.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -15,13 +16,24 @@
 
 namespace tercet {
 
+struct SourceAppend {
+  std::string request_id;
+  std::string business_date;
+  uint64_t row_count = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceAppend, request_id, business_date, row_count)
+
 // Which deliveries a snapshot's rows come from. Dates are business dates, and empty if they are unknown.
 struct DeliveryHistory {
   bool keeps_rows = false;     // of an earlier snapshot, by --append or --replace
   std::string full_load_date;  // of the latest delivery that kept no rows
   std::string append_date;     // of the latest --append since then
+  // By SnapshotImport::source_description: its latest append since then, unless that is known to have a
+  // receipt.
+  std::map<std::string, SourceAppend> source_appends;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DeliveryHistory, keeps_rows, full_load_date, append_date)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DeliveryHistory, keeps_rows, full_load_date, append_date,
+                                                source_appends)
 
 struct StoredList {
   Snapshot snapshot;

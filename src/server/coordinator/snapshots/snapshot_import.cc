@@ -19,6 +19,7 @@
 #include "server/coordinator/snapshots/equal_snapshots.h"
 #include "server/coordinator/snapshots/logged_catalog.h"
 #include "server/coordinator/snapshots/snapshot_job_runner.h"
+#include "server/coordinator/snapshots/source_appends.h"
 #include "server/coordinator/snapshots/source_discovery.h"
 #include "server/coordinator/workers/worker_loss.h"
 
@@ -187,6 +188,10 @@ class TableImporter {
 
   void StoreList(const BuiltSnapshot& built, const SnapshotRecord& record) {
     StoredList list{built.snapshot, ExtendHistory(request_, base_history_)};
+    if (request_.is_append && !request_.source_description.empty()) {
+      list.history.source_appends[request_.source_description] = {request_.request_id, request_.business_date,
+                                                                  result_.row_count};
+    }
     if (!context_.federation.tables.at(request_.table).is_public)
       list.row_hash = kept_row_hash_ + SumRowHashes(built.row_hashes);
     replicas_.StoreSegmentList(context_, record.snapshot_id, std::move(list), reservation_);
@@ -233,6 +238,7 @@ class TableImporter {
     if (request_.is_append) {
       CheckAppendedRows(job_request, built.row_hashes);
       CheckUnlistedRows(job_catalog, job_request, runner);
+      CheckSourceAppendIsNew(request_, base_history_, job_catalog, job_request, runner);
     }
     std::ranges::move(CompareFileRows(job_request.files, sources_, built.row_hashes),
                       std::back_inserter(result_.warnings));
@@ -258,6 +264,7 @@ class TableImporter {
     }
     StoredList list = replicas_.RequireSegments(context_, *previous_, reservation_);
     base_history_ = list.history;
+    RemoveAcknowledgedAppends(context_, base_history_);
     kept_row_hash_ = list.row_hash;
     return std::move(list.snapshot);
   }
