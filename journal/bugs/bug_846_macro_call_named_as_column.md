@@ -4,7 +4,7 @@
 
 **Cause.** DuckDB names an output before it expands a macro. The expansion `((id))` is a column, and has its name. The check of expansions ignored these names, and so did its rule for `ORDER BY same(id)` after a join with USING.
 
-**Fix.** Such an output becomes `coalesce(id)`, unless it is in the outermost query and its name can mean nothing else there. The ambiguous HAVING is refused.
+**Fix.** Such an output becomes `coalesce(id)`, unless it is in the outermost query and its name can mean nothing else there. The ambiguous HAVING was refused until [bug 872](bug_872_grouped_macro_call_with_having.md).
 
 **Tests.** `ExpansionTest.GivesACallWithoutAliasNoColumnName` and `.RefusesATextThatDuckDbReadsDifferently`.
 

@@ -146,6 +146,37 @@ TEST(ExpansionTest, GivesACallWithoutAliasNoColumnName) {
             "SELECT ((id)) FROM loans ORDER BY id");
 }
 
+TEST(ExpansionTest, KeepsAGroupedCallApartFromItsColumn) {
+  const std::string statements = "CREATE MACRO same(a) AS a; CREATE MACRO twice(a) AS same(same(a))";
+  for (const char* sql : {
+           "SELECT sum(amount) AS id FROM loans GROUP BY same(id) HAVING id > 1",
+           "SELECT sum(amount) AS id FROM loans l GROUP BY same(l.id) HAVING same(id) > 1",
+           "SELECT same(id) AS k, sum(amount) AS id FROM loans GROUP BY 1 HAVING id > 1",
+           "SELECT same(id) AS k, sum(amount) AS id FROM loans GROUP BY K HAVING id > 1",
+           "SELECT same(id) AS k, sum(amount) AS id FROM loans GROUP BY ALL HAVING id > 1",
+           "SELECT twice(id), sum(amount) AS id FROM loans GROUP BY 1 HAVING id > 1 AND twice(id) < 5",
+           "SELECT same(id), id, count(*) FROM loans GROUP BY ROLLUP (same(id), id)",
+           "SELECT same(id) AS k, id, count(*) FROM loans GROUP BY CUBE (k, 2)",
+           "SELECT same(id) AS id, count(*) FROM loans GROUP BY ROLLUP (id)",
+           "FROM (SELECT same(id), count(*) FROM loans GROUP BY 1 HAVING same(id) > 0)",
+           "FROM (SELECT same(id), count(*) FROM loans GROUP BY ALL HAVING same(id) > 0)",
+           "FROM (SELECT same(id), same(id) + 1 FROM loans GROUP BY 1 ORDER BY -same(id) LIMIT 2)",
+           "FROM (SELECT same(id), grouping(same(id)) FROM loans GROUP BY ROLLUP (1))",
+           "FROM (SELECT same(id), grouping(same(id)) FROM loans GROUP BY ROLLUP (same(id)))",
+           "FROM (SELECT same(id) FROM loans GROUP BY 1 QUALIFY rank() OVER (ORDER BY same(id)) = 2)",
+           "SELECT same(id) FROM (SELECT same(amount), id FROM loans) GROUP BY 1 HAVING same(id) > 0",
+       }) {
+    ExpectRowsOfDuckDbMacros(statements, {fmt::format("{} ORDER BY ALL", sql)});
+  }
+  // Approvals name these texts.
+  for (const std::string sql : {"SELECT {0} AS id FROM loans l GROUP BY {0} HAVING id > 0",
+                                "SELECT sum(amount) AS id FROM loans l GROUP BY {0} HAVING SUM(id) > 0",
+                                "SELECT {0}, sum(id) FROM loans l GROUP BY ROLLUP (1) HAVING {0} > 0"}) {
+    EXPECT_EQ(ExpandSql(fmt::format(fmt::runtime(sql), "same(l.id)"), statements),
+              fmt::format(fmt::runtime(sql), "((l.id))"));
+  }
+}
+
 TEST(ExpansionTest, SubstitutesAParameterOnlyWhereItIsAnExpression) {
   ExpectRowsOfDuckDbMacros(
       R"sql(
@@ -165,10 +196,6 @@ CREATE MACRO ranked(w, last) AS TABLE SELECT w + last, rank() OVER w FROM loans 
 TEST(ExpansionTest, RefusesATextThatDuckDbReadsDifferently) {
   for (const auto& [statements, sql] : std::map<std::string, std::string>{
            {"CREATE MACRO two() AS 2", "SELECT two(), count(*) FROM loans GROUP BY ROLLUP (two())"},
-           {"CREATE MACRO same(a) AS a",
-            "SELECT sum(amount) AS id FROM loans GROUP BY same(id) HAVING id > 1"},
-           {"CREATE MACRO same(x) AS x",
-            "SELECT sum(amount) AS id FROM loans l GROUP BY same(l.id) HAVING same(id) > 1"},
            {"CREATE MACRO ifnull(x, y) AS y", "SELECT ifnull(1, 2)"},
            {"CREATE MACRO pair(x, y) AS (x, y)", "SELECT count(*) FROM loans GROUP BY pair(id, amount)"},
        }) {

@@ -56,6 +56,14 @@ bool NeedsCall(std::string_view sql, Tokens tokens, TokenRange range, TermClause
           (term_clause == TermClause::kGroup && first.kind == SqlToken::Kind::kNumber));
 }
 
+bool IsColumnName(std::string_view sql) {
+  const std::vector<SqlToken> operand = ListOperandTokens(sql);
+  for (size_t index = 0; index < operand.size(); ++index) {
+    if (index % 2 == 0 ? GetIdentifier(operand[index]).empty() : !operand[index].Matches(".")) return false;
+  }
+  return true;
+}
+
 // Whether `sql` is a column, and may be an output without an alias or a term of ORDER BY in the place of
 // `tokens[range]`. Parentheses would give that output the column's name.
 bool MayNameOutput(std::string_view sql, Tokens tokens, TokenRange range, TermClause term_clause) {
@@ -65,16 +73,12 @@ bool MayNameOutput(std::string_view sql, Tokens tokens, TokenRange range, TermCl
   const bool ends_output =
       range.end == tokens.size() ||
       kOutputTerminators.contains(ConvertToLowerCase(std::string(tokens[range.end].text)));
-  if (term_clause != TermClause::kOrder && (term_clause != TermClause::kSelect || !ends_output)) return false;
-  const std::vector<SqlToken> operand = ListOperandTokens(sql);
-  for (size_t index = 0; index < operand.size(); ++index) {
-    if (index % 2 == 0 ? GetIdentifier(operand[index]).empty() : !operand[index].Matches(".")) return false;
-  }
-  return true;
+  return (term_clause == TermClause::kOrder || (term_clause == TermClause::kSelect && ends_output)) &&
+         IsColumnName(sql);
 }
 
 // The replacements that become the only argument of `coalesce`. Each level includes the previous one.
-enum class CallLevel { kNone, kNeedsCall, kMayNameOutput };
+enum class CallLevel { kNone, kNeedsCall, kMayNameOutput, kEveryColumn };
 
 class Expander {
  public:
@@ -93,6 +97,9 @@ class Expander {
     for (const ExpandedView& view : views_) expansion.view_names.insert(view.view->name);
     return expansion;
   }
+
+  // Whether a GROUP BY in the expanded texts has a position or ALL.
+  bool GroupsByOutputs() const { return groups_by_outputs_; }
 
   // `expansion` is the result of ExpandQuery(sql).
   ExpansionJudgment JudgeResult(const std::string& sql, const Expansion& expansion) const {
@@ -168,6 +175,8 @@ class Expander {
     const std::vector<TokenRole> roles = ClassifyNames(tokens);
     for (size_t index = 0; index < tokens.size(); ++index) {
       if (roles[index].role == NameRole::kCommonTable) scope.own_tables.insert(GetIdentifier(tokens[index]));
+      groups_by_outputs_ |= roles[index].started_term == TermClause::kGroup &&
+                            (tokens[index].kind == SqlToken::Kind::kNumber || tokens[index].Matches("all"));
     }
     if (depth_ == 1) query_tables_ = scope.own_tables;
     std::string expanded;
@@ -206,6 +215,7 @@ class Expander {
     }
     const std::string sql = ExpandBody(*macro, body, std::move(body_scope));
     if (macro->kind == kTableMacro) return fmt::format("({})", sql);
+    if (call_level_ >= CallLevel::kEveryColumn && IsColumnName(sql)) return fmt::format(" coalesce({})", sql);
     return EncloseValue(sql, tokens, {first_index, index + 1}, token_role.started_term);
   }
 
@@ -286,6 +296,7 @@ class Expander {
   Names query_tables_;                     // the query's own CTEs
   size_t depth_ = 0;
   size_t visited_byte_count_ = 0;
+  bool groups_by_outputs_ = false;
 };
 
 }  // namespace
@@ -297,7 +308,10 @@ Expansion ExpandDefinitions(const std::string& sql, const Definitions& definitio
   const auto [first_verdict, parameter_offsets] = first_expander.JudgeResult(sql, first_expansion);
   if (first_verdict == ExpansionVerdict::kEqual) return first_expansion;
   // Approvals name the text, so that with the fewest calls is preferred.
-  for (const CallLevel level : {CallLevel::kNone, CallLevel::kNeedsCall, CallLevel::kMayNameOutput}) {
+  for (const CallLevel level :
+       {CallLevel::kNone, CallLevel::kNeedsCall, CallLevel::kMayNameOutput, CallLevel::kEveryColumn}) {
+    // The other calls must match an output that is a group key.
+    if (level == CallLevel::kMayNameOutput && first_expander.GroupsByOutputs()) continue;
     Expander expander(definitions, level, parameter_offsets);
     Expansion expansion = expander.ExpandQuery(sql);
     const ExpansionVerdict verdict = expander.JudgeResult(sql, expansion).verdict;

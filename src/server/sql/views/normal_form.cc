@@ -4,9 +4,11 @@
 #include <map>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "common/ascii.h"
 #include "common/reference/syntax_tree.h"
+#include "plan/function.h"
 
 namespace tercet {
 namespace {
@@ -113,18 +115,58 @@ void MarkUnnamedOutputs(Json& query, bool is_outermost) {
   }
 }
 
-// In HAVING, the binder prefers an alias to a column of its name, unless that column itself is a group key.
+// Whether `node` has the unqualified name `name` outside the arguments of aggregates.
+// NOLINTNEXTLINE(misc-no-recursion): the parser bounds the depth
+bool MayReadAlias(const Json& node, const std::string& name) {
+  if (HasMember(node, "class", "COLUMN_REF"))
+    return ConvertToLowerCase(node.at("column_names").at(0)) == name;
+  if (!node.is_structured() ||
+      (HasMember(node, "class", "FUNCTION") &&
+       FindFunction(FunctionKind::kAggregate, node.at("function_name").get<std::string>())))
+    return false;
+  return std::ranges::any_of(node, [&](const Json& child) { return MayReadAlias(child, name); });
+}
+
+// Whether the GROUP BY term `term` may name `output`, a column at `position`. A column's name precedes an
+// alias.
+bool MayReferToOutput(const Json& term, const Json& output, size_t position) {
+  if (HasMember(term, "class", "CONSTANT")) return term.at("value").value("value", Json()) == position;
+  const std::string alias = ConvertToLowerCase(output.at("alias"));
+  return HasMember(term, "class", "COLUMN_REF") &&
+         ConvertToLowerCase(term.at("column_names").at(0)) == alias &&
+         ConvertToLowerCase(output.at("column_names").back()) != alias;
+}
+
+// The columns among the terms of GROUP BY in `query`, and among the outputs that those may name.
+std::vector<Json*> ListGroupedColumns(Json& query) {
+  std::vector<Json*> keys;
+  for (Json& term : query.at("group_expressions")) {
+    if (HasMember(term, "class", "COLUMN_REF")) keys.push_back(&term);
+    size_t position = 0;
+    for (Json& output : query.at("select_list")) {
+      ++position;
+      if (HasMember(output, "class", "COLUMN_REF") && MayReferToOutput(term, output, position))
+        keys.push_back(&output);
+    }
+  }
+  return keys;
+}
+
+// A call is another group key than the column that it expands to. That matters in grouping sets, and in
+// HAVING, where the binder prefers an alias to a column of its name unless that column itself is a key.
 void MarkUnmatchedGroupKeys(Json& query) {
-  for (Json& key : query.at("group_expressions")) {
-    if (!key.contains(kWasWrapped) || !HasMember(key, "class", "COLUMN_REF")) continue;
-    const std::string name = ConvertToLowerCase(key.at("column_names").back());
-    const auto is_reference = [&](const Json& node) {
-      return HasMember(node, "class", "COLUMN_REF") &&
-             ConvertToLowerCase(node.at("column_names").at(0)) == name;
+  const std::vector<Json*> keys = ListGroupedColumns(query);
+  for (Json* key : keys) {
+    if (!key->contains(kWasWrapped)) continue;
+    const Json& column_names = key->at("column_names");
+    const std::string name = ConvertToLowerCase(column_names.back());
+    const auto is_plain_column = [&](const Json* other) {
+      return !other->contains(kWasWrapped) && ConvertToLowerCase(other->at("column_names").back()) == name;
     };
-    if (reference::ContainsNode(query.at("having"), is_reference) &&
-        MayHaveOtherOutput(query, Json::array({key.at("column_names").back()})))
-      key["is_unmatched"] = true;
+    if ((query.at("group_sets").size() > 1 && std::ranges::any_of(keys, is_plain_column)) ||
+        (MayReadAlias(query.at("having"), name) && MayHaveOtherOutput(query, column_names) &&
+         MayHaveOtherOutput(query, Json::array({column_names.back()}))))
+      (*key)["is_unmatched"] = true;
   }
 }
 

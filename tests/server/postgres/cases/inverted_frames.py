@@ -99,3 +99,19 @@ def case_value_function_with_zero_offset(federation: Federation) -> None:
     """A frame that starts at the offset 0 and ends before it is empty too."""
     window = "first_value(amount) OVER (ORDER BY id ROWS BETWEEN 0 PRECEDING AND 3 PRECEDING)"
     check_report(federation, "b", window, ["0", "0"])
+
+
+def case_value_functions_over_empty_frames(federation: Federation) -> None:
+    """They give NULL whichever bound is the offset 0, and `lag` ignores its frame."""
+    calls = "first_value(id)", "last_value(id)", "nth_value(id, 1)", "first_value(id IGNORE NULLS)", "lag(id)"
+    with open_report(federation, REPORT_SQL) as connection:
+        for frame in ("0 PRECEDING AND 3 PRECEDING", "3 FOLLOWING AND 0 FOLLOWING"):
+            sql = f"""SELECT count(COLUMNS(*)) FROM (SELECT {", ".join(f"{call} OVER w" for call in calls)}
+                      FROM answers.report WINDOW w AS (ORDER BY id ROWS BETWEEN {frame}))"""
+            check_sql(connection, sql, None, [(0, 0, 0, 0, 9)])
+
+
+def case_zero_offset_across_owners(federation: Federation) -> None:
+    """The same holds on shares."""
+    window = "last_value(amount) OVER (ORDER BY id ROWS BETWEEN 3 FOLLOWING AND 0 FOLLOWING)"
+    check_report(federation, "bc", window, ["0", "0"])
