@@ -16,14 +16,6 @@ bool InheritsSignOfZero(const ExpressionPtr& expression) {
          (IsColumn(expression) || std::ranges::any_of(expression->arguments, InheritsSignOfZero));
 }
 
-// True if `argument` is a column such as an INTERVAL or a FLOAT, and `parent` does more than compare it.
-bool ObservesRepresentation(const ExpressionPtr& parent, const ExpressionPtr& argument) {
-  return IsColumn(argument) && argument->type != kDoubleType && !AreEqualValuesIdentical(argument->type) &&
-         !IsComparison(parent) &&
-         !IsCallOf(parent, {Function::kIsNull, Function::kIsNotNull, Function::kIn, Function::kIsDistinctFrom,
-                            Function::kIsNotDistinctFrom});
-}
-
 }  // namespace
 
 bool AreEqualValuesIdentical(const SqlType& type) {
@@ -33,6 +25,8 @@ bool AreEqualValuesIdentical(const SqlType& type) {
     return AreEqualValuesIdentical(ParseType(type.name.substr(0, type.name.size() - 2)));
   return IsExactType(type) || type.kind == TypeKind::kVarchar || kOtherTypes.contains(type.name);
 }
+
+bool IsFloatingPointType(const SqlType& type) { return type == kDoubleType || type.name == "FLOAT"; }
 
 bool CanBeNegativeZero(const ExpressionPtr& expression) {
   if (expression->type != kDoubleType || FindCastOperand(expression) ||
@@ -59,11 +53,19 @@ bool ObservesSignOfZero(const ExpressionPtr& parent, size_t index) {
          IsCallOf(parent, {Function::kAtan2, Function::kCot, Function::kSignbit});
 }
 
+bool ObservesRepresentation(const ExpressionPtr& parent, size_t index) {
+  const SqlType& type = parent->arguments[index]->type;
+  if (type == kDoubleType) return ObservesSignOfZero(parent, index);
+  return !AreEqualValuesIdentical(type) && !IsComparison(parent) &&
+         !IsCallOf(parent, {Function::kIsNull, Function::kIsNotNull, Function::kIn, Function::kIsDistinctFrom,
+                            Function::kIsNotDistinctFrom});
+}
+
 bool ObservesSignOfZero(const ExpressionPtr& expression) {
   for (size_t index = 0; index < expression->arguments.size(); ++index) {
     const ExpressionPtr& argument = expression->arguments[index];
-    if (ObservesSignOfZero(argument) || ObservesRepresentation(expression, argument) ||
-        (InheritsSignOfZero(argument) && ObservesSignOfZero(expression, index)))
+    if (ObservesSignOfZero(argument) ||
+        ((IsColumn(argument) || InheritsSignOfZero(argument)) && ObservesRepresentation(expression, index)))
       return true;
   }
   return false;

@@ -10,6 +10,7 @@
 #include "common/wide_integers.h"
 #include "plan/analysis/overflow.h"
 #include "plan/ordered_call.h"
+#include "plan/signed_zero.h"
 #include "plan/wide_integer_printer.h"
 
 namespace tercet {
@@ -55,7 +56,10 @@ std::string PrintRenaming(const std::string& source, const std::vector<PlanColum
 // DuckDB restores a value that is a sort key from that key, which has lost the sign of -0.0.
 std::string PrintSortKey(const ExpressionPtr& key) {
   const std::string text = PrintExpression(key);
-  return key->type == kDoubleType || key->type.name == "FLOAT" ? fmt::format("({} + 0)", text) : text;
+  if (IsFloatingPointType(key->type)) return fmt::format("({} + 0)", text);
+  return key->type.name.ends_with("[]") && !AreEqualValuesIdentical(key->type)
+             ? fmt::format("COALESCE({}, NULL)", text)
+             : text;
 }
 
 // The keys of a call with DISTINCT must be its arguments.
@@ -142,7 +146,7 @@ void MergeSortedCalls(const std::map<size_t, const AggregateCall*>& calls, Strin
       const ExpressionPtr& value = calls.at(index)->arguments.front();
       const std::string field = fmt::format("v{}", index);
       // Within a struct, arg_min_null drops the sign of -0.0 and of NaN. The select list casts the bits back.
-      const bool needs_bits = is_first && (value->type == kDoubleType || value->type.name == "FLOAT");
+      const bool needs_bits = is_first && IsFloatingPointType(value->type);
       const std::string text = PrintExpression(value);
       fields.push_back(fmt::format(
           "{}: {}", field,
@@ -252,8 +256,10 @@ class WindowCallPrinter {
     const auto& [call, frame] = window_call;
     // If a frame starts after its end, DuckDB 1.5.1 gives a negative count(*), and reads a quantile from
     // uninitialized memory.
-    if (frame.start && frame.end && *frame.start > *frame.end &&
-        GetDefinition(call.function).kind == FunctionKind::kAggregate) {
+    if (frame.start && frame.end && *frame.start > *frame.end) {
+      // Its parser refuses such a frame with CURRENT ROW. All empty frames give the same result.
+      if (GetDefinition(call.function).kind != FunctionKind::kAggregate)
+        return PrintCall(call) + " " + PrintClause(partitions_, window_.order, {false, 2, 1});
       AggregateCall empty_call = call;
       empty_call.filter = MakeBoolean(false);
       return PrintWindowCall({empty_call, {.is_range = false, .start = 0, .end = 0}});

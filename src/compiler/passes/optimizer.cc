@@ -38,6 +38,7 @@
 #include "compiler/passes/joins/unnest_lookups.h"
 #include "compiler/passes/normalize/barriers.h"
 #include "compiler/passes/normalize/clamp_date_keys.h"
+#include "compiler/passes/normalize/determine_group_keys.h"
 #include "compiler/passes/normalize/determine_results.h"
 #include "compiler/passes/normalize/filter_below_barriers.h"
 #include "compiler/passes/normalize/hoist_call_filters.h"
@@ -141,6 +142,7 @@ constexpr std::array kPasses = {
     Pass{"expand_double_sums", ExpandDoubleSums, PassKind::kRequired, kNormalization},
     // Give equivalent phrasings one form.
     kExposeOwners,
+    Pass{"determine_group_keys", DetermineGroupKeys, PassKind::kRequired, kNormalization},
     Pass{"aggregate_distinct_partitions", AggregateDistinctPartitions, PassKind::kImproving, kNormalization},
     Pass{"remove_unique_aggregates", RemoveAllUniqueAggregates, PassKind::kImproving, kNormalization},
     kSimplifyJoins,

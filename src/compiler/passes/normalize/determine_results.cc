@@ -4,6 +4,7 @@
 
 #include "compiler/passes/normalize/barriers.h"
 #include "compiler/passes/ranking/break_window_ties.h"
+#include "plan/analysis/representation_sensitivity.h"
 #include "plan/analysis/rounding_sensitivity.h"
 #include "plan/canonical_plan.h"
 #include "plan/public_database.h"
@@ -63,19 +64,24 @@ bool FollowsListingOrder(const PlanPtr& node, PassContext& context) {
 }  // namespace
 
 PlanPtr DeterminePublicResults(const PlanPtr& plan, PassContext& context) {
+  const bool reads_representations = !FindRepresentationSensitiveColumns(plan).empty();
   return TransformBottomUp(plan, [&](const PlanPtr& node) {
     const bool is_sort = node->GetIf<Sort>() != nullptr;
     if ((!is_sort && ListCalls(node).empty()) || !context.IsPublic(node)) return node;
     const PlanPtr result = MarkReproducibleCalls(node, GetUnreproducibleResults(node));
+    // All copies must get the same keys, whichever of them is read in that way.
+    const ColumnSet sensitive_columns = reads_representations ? GetColumns(node) : ColumnSet{};
     return FollowsListingOrder(result, context)
                ? result
-               : MakeProjection(BreakNodeTies(result, context), node->columns, {});
+               : MakeProjection(BreakNodeTies(result, sensitive_columns, context), node->columns, {});
   });
 }
 
 PlanPtr DetermineLocalResults(const PlanPtr& plan, PassContext& context) {
-  PlanPtr ordered = RewriteKeepingOrder(
-      plan, [&](const PlanPtr& node) { return context.IsLocal(node) ? BreakNodeTies(node, context) : node; });
+  const ColumnSet representation_columns = FindRepresentationSensitiveColumns(plan);
+  PlanPtr ordered = RewriteKeepingOrder(plan, [&](const PlanPtr& node) {
+    return context.IsLocal(node) ? BreakNodeTies(node, representation_columns, context) : node;
+  });
   ColumnSet results;
   CollectCommonResults(ordered, context, results);
   if (results.empty()) return ordered;
@@ -85,9 +91,11 @@ PlanPtr DetermineLocalResults(const PlanPtr& plan, PassContext& context) {
 }
 
 PlanPtr DetermineAllResults(const PlanPtr& plan, PassContext& context) {
-  const PlanPtr ordered = RewriteKeepingOrder(
-      PruneColumns(plan, GetColumnIds(plan->columns)),
-      [&](const PlanPtr& node) { return context.IsPublic(node) ? node : BreakNodeTies(node, context); });
+  const ColumnSet representation_columns = FindRepresentationSensitiveColumns(plan);
+  const PlanPtr ordered =
+      RewriteKeepingOrder(PruneColumns(plan, GetColumnIds(plan->columns)), [&](const PlanPtr& node) {
+        return context.IsPublic(node) ? node : BreakNodeTies(node, representation_columns, context);
+      });
   const ColumnSet sensitive_columns = FindRoundingSensitiveColumns(ordered);
   return TransformBottomUp(ordered, [&](const PlanPtr& node) {
     if (!Intersects(GetUnreproducibleResults(node), sensitive_columns)) return node;

@@ -1,10 +1,12 @@
 #include "compiler/passes/normalize/push_filters.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "compiler/passes/joins/join_graph.h"
 #include "plan/analysis/overflow.h"
+#include "plan/analysis/representation_sensitivity.h"
 #include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
 #include "plan/signed_zero.h"
@@ -137,7 +139,7 @@ class FilterPusher {
       const Conjuncts movable = ExtractIf(remaining, [&](const ExpressionPtr& conjunct) {
         if (const auto* window = plan->GetIf<Window>())
           return IsEqualWithinPartitions(conjunct, *window) && CanRelocate(conjunct);
-        return mapping &&
+        return mapping && !SplitsGroups(conjunct, plan) &&
                std::ranges::all_of(GetColumns(conjunct),
                                    [&](ColumnId column) { return mapping->contains(column); }) &&
                CanRelocate(Substitute(conjunct, *mapping));
@@ -148,6 +150,17 @@ class FilterPusher {
   }
 
  private:
+  // True if `plan` is an Aggregate, and `conjunct` can hold for only some of the equal keys of a group.
+  bool SplitsGroups(const ExpressionPtr& conjunct, const PlanPtr& plan) const {
+    const auto* aggregate = plan->GetIf<Aggregate>();
+    if (aggregate == nullptr || !ObservesSignOfZero(conjunct)) return false;
+    const ColumnSet columns = GetColumns(conjunct);
+    return std::ranges::any_of(std::views::iota(size_t{0}, aggregate->groups.size()), [&](size_t index) {
+      return columns.contains(plan->columns[index].id) &&
+             CanMergeRepresentations(context_.analyzer, plan, index);
+    });
+  }
+
   // Lets owners drop the rows that `conjunct` rejects without an error, which lowers their approved sizes.
   PlanPtr PrefilterAtOwners(const PlanPtr& plan, const ExpressionPtr& conjunct) const {
     const auto* join = plan->GetIf<Join>();

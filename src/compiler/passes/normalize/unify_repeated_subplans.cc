@@ -6,11 +6,11 @@
 #include "compiler/passes/normalize/barriers.h"
 #include "compiler/passes/normalize/determine_results.h"
 #include "compiler/passes/ranking/break_window_ties.h"
+#include "plan/analysis/representation_sensitivity.h"
 #include "plan/analysis/rounding_sensitivity.h"
 #include "plan/canonical_plan.h"
 #include "plan/expression_traits.h"
 #include "plan/reproducible_calls.h"
-#include "plan/signed_zero.h"
 #include "plan/tie_dependence.h"
 
 namespace tercet {
@@ -127,18 +127,10 @@ struct MergedCopies {
   std::map<std::string, PlanColumn> call_columns;      // by the call's fingerprint
 };
 
-bool ReadsSignOfZero(const PlanPtr& plan) {
-  return std::ranges::any_of(ListNodes(plan), [](const PlanPtr& node) {
-    return std::ranges::any_of(GetExpressions(node->op), [](const ExpressionPtr& expression) {
-      return ObservesSignOfZero(expression);
-    });
-  });
-}
-
 // Turns a tree into a graph, in which the copies that must agree are one node.
 class CopyMerger {
  public:
-  CopyMerger(const PlanPtr& root, bool orders_zeros, PassContext& context) {
+  CopyMerger(const PlanPtr& root, PassContext& context) {
     std::map<std::string, Copies> copies_by_key;
     for (const PlanPtr& node : ListNodes(root)) {
       if (CanHaveSeveralResults(node)) copies_by_key[GetCopyKey(node)].push_back(node);
@@ -146,11 +138,15 @@ class CopyMerger {
     const PlanPtr pruned = PruneColumns(root, GetColumnIds(root->columns));
     for (const PlanPtr& node : ListNodes(pruned)) used_columns_.merge(GetColumns(node));
     sensitive_columns_ = FindRoundingSensitiveColumns(pruned);
+    const ColumnSet representation_columns = FindRepresentationSensitiveColumns(pruned);
+    const auto can_tie_on_equal_values = [&](const PlanPtr& copy) {
+      return CanTieOnEqualValues(copy, representation_columns, context);
+    };
     for (const Copies& copies : copies_by_key | std::views::values) {
       if (copies.size() < 2) continue;
       const auto merged = std::make_shared<const MergedCopies>(copies, context);
       if (!HasTies(context.analyzer, copies.front()) &&
-          !(orders_zeros && CanTieOnZeros(copies.front(), context)) && !HasCommonSensitiveResult(*merged))
+          std::ranges::none_of(copies, can_tie_on_equal_values) && !HasCommonSensitiveResult(*merged))
         continue;
       for (const PlanPtr& copy : copies) merged_copies_[copy] = merged;
     }
@@ -196,8 +192,8 @@ class CopyMerger {
 // Turns the graph into a tree again, in which each repeated node has one result.
 class GraphUnfolder {
  public:
-  GraphUnfolder(const PlanPtr& graph, bool orders_zeros, PassContext& context)
-      : context_(context), orders_zeros_(orders_zeros) {
+  GraphUnfolder(const PlanPtr& graph, PassContext& context)
+      : context_(context), sensitive_columns_(FindRepresentationSensitiveColumns(graph)) {
     std::map<PlanPtr, size_t> evaluation_counts = {{graph, 1}};
     for (const PlanPtr& node : ListNodes(graph) | std::views::reverse) {
       size_t count = evaluation_counts[node];
@@ -222,14 +218,25 @@ class GraphUnfolder {
     PlanPtr result = ReplaceInputs(copy, std::move(inputs));
     if (context_.IsPublic(result)) return result;
     // The copies of a Sort share only their input.
-    if (repeated_nodes_.contains(node->GetIf<Sort>() != nullptr ? node->inputs.front() : node))
-      result = MakeProjection(BreakNodeTies(result, context_, orders_zeros_), result->columns, {});
+    if (repeated_nodes_.contains(node->GetIf<Sort>() != nullptr ? node->inputs.front() : node)) {
+      result = MakeProjection(BreakNodeTies(result, MapSensitiveColumns(node, copy), context_),
+                              result->columns, {});
+    }
     return barrier_ids_.contains(node) ? MakeBarrier(result, barrier_ids_.at(node)) : result;
   }
 
  private:
+  // The columns of `copy` that are sensitive in `node`, for any of its readers.
+  ColumnSet MapSensitiveColumns(const PlanPtr& node, const PlanPtr& copy) const {
+    ColumnSet columns;
+    for (size_t index = 0; index < node->columns.size(); ++index) {
+      if (sensitive_columns_.contains(node->columns[index].id)) columns.insert(copy->columns[index].id);
+    }
+    return columns;
+  }
+
   PassContext& context_;
-  bool orders_zeros_;
+  ColumnSet sensitive_columns_;  // of the graph
   std::set<PlanPtr> repeated_nodes_;
   std::map<PlanPtr, size_t> barrier_ids_;
 };
@@ -240,13 +247,12 @@ PlanPtr UnifyRepeatedSubplans(const PlanPtr& original, PassContext& context) {
   PlanPtr plan = DeterminePublicResults(original, context);
   if (std::ranges::count_if(ListNodes(plan), CanHaveSeveralResults) < 2) return plan;
   const PlanPtr wide_plan = TransformBottomUp(WidenScans(plan, context), SortGroups);
-  const bool orders_zeros = ReadsSignOfZero(plan);
-  CopyMerger merger(wide_plan, orders_zeros, context);
+  CopyMerger merger(wide_plan, context);
   if (!merger.HasCopies()) return plan;
   // Pruning leaves each shared node the columns that any of its parents needs.
   const PlanPtr graph = PruneColumns(merger.MergeCopies(wide_plan), GetColumnIds(plan->columns));
   const PlanPtr tree = CopyWithFreshIds(graph, context.next_column_id);
-  const PlanPtr result = GraphUnfolder(graph, orders_zeros, context).UnfoldNode(graph, tree);
+  const PlanPtr result = GraphUnfolder(graph, context).UnfoldNode(graph, tree);
   return RemoveCleartextBarriers(MakeProjection(result, plan->columns, MapColumnsByIndex(plan, tree)),
                                  context);
 }

@@ -1,10 +1,12 @@
 #include "compiler/passes/placement/push_expressions.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/error.h"
 #include "compiler/passes/aggregation/remove_distinct.h"
 #include "compiler/passes/joins/null_padding.h"
+#include "compiler/passes/normalize/determine_group_keys.h"
 #include "compiler/passes/normalize/move_pair_filters.h"
 #include "compiler/passes/normalize/simplify.h"
 #include "compiler/passes/placement/defer_string_errors.h"
@@ -174,6 +176,28 @@ class ExpressionPusher {
 
   // Returns what replaces `expression` above `plan`, which it updates, or null if nothing does.
   ExpressionPtr PushInto(PlanPtr& plan, const ExpressionPtr& expression, PushScope scope) {
+    const ExpressionPtr pushed = PushUnsplit(plan, expression, scope);
+    return pushed || scope != PushScope::kAllOperators ? pushed : PushForBothSigns(plan, expression);
+  }
+
+  // The sign of a key can be a result of its aggregate (determine_group_keys.h), which no owner knows.
+  ExpressionPtr PushForBothSigns(PlanPtr& plan, const ExpressionPtr& expression) {
+    constexpr size_t kMaxChoiceCount = 4;  // each doubles the pushed columns
+    if (!ReadsOnly(expression, GetColumns(plan))) return nullptr;
+    const std::vector<ExpressionPtr> choices = ListSignChoices(expression);
+    if (choices.empty() || choices.size() > kMaxChoiceCount) return nullptr;
+    PlanPtr extended_plan = plan;
+    std::vector<ExpressionPtr> operands = choices.front()->arguments;
+    for (ExpressionPtr& result : operands | std::views::drop(1)) {
+      result = PushInto(extended_plan, ReplaceSubexpression(expression, choices.front(), result),
+                        PushScope::kAllOperators);
+      if (!result) return nullptr;
+    }
+    plan = std::move(extended_plan);
+    return MakeCase(std::move(operands));
+  }
+
+  ExpressionPtr PushUnsplit(PlanPtr& plan, const ExpressionPtr& expression, PushScope scope) {
     if (!ReadsOnly(expression, GetColumns(plan))) return nullptr;
     // DuckDB refuses TRY around error().
     if (ContainsCallOf(expression, Function::kTry) && ContainsCallOf(expression, Function::kError))

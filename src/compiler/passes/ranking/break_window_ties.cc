@@ -5,7 +5,9 @@
 
 #include "common/error.h"
 #include "compiler/passes/aggregation/call_rewriter.h"
+#include "plan/analysis/representation_sensitivity.h"
 #include "plan/expression_traits.h"
+#include "plan/signed_zero.h"
 #include "plan/tie_dependence.h"
 
 namespace tercet {
@@ -83,13 +85,15 @@ std::vector<ExpressionPtr> HashUnshareableColumns(const PlanPtr& plan, PassConte
   return hashes;
 }
 
-std::vector<ExpressionPtr> ListSignBits(const PlanPtr& input) {
-  std::vector<ExpressionPtr> sign_bits;
-  for (const PlanColumn& column : input->columns) {
-    if (column.type == kDoubleType)
-      sign_bits.push_back(MakePredicate(Function::kSignbit, {MakeColumn(column)}));
+// The keys that order the equal values which differ in `sensitive_columns`, among the input of `plan`.
+std::vector<ExpressionPtr> ListRepresentations(const PlanPtr& plan, const ColumnSet& sensitive_columns) {
+  std::vector<ExpressionPtr> keys;
+  for (const PlanColumn& column : plan->inputs.front()->columns) {
+    if (!sensitive_columns.contains(column.id) || AreEqualValuesIdentical(column.type)) continue;
+    keys.push_back(column.type == kDoubleType ? MakePredicate(Function::kSignbit, {MakeColumn(column)})
+                                              : MakeTieBreaker(MakeColumn(column)));
   }
-  return sign_bits;
+  return keys;
 }
 
 PlanPtr CompleteOrder(const PlanPtr& plan, const Window& window, const std::vector<ExpressionPtr>& last_keys,
@@ -111,8 +115,7 @@ PlanPtr CompleteOrder(const PlanPtr& plan, const Window& window, const std::vect
     peers.window.order.push_back({MakeColumn(column)});
   }
   for (const ExpressionPtr& key : last_keys) {
-    if (!IsCallOf(key, {Function::kSignbit}) && context.analyzer.IsDetermined(input, keys, GetColumns(key)))
-      continue;
+    if (!ObservesSignOfZero(key) && context.analyzer.IsDetermined(input, keys, GetColumns(key))) continue;
     ordered.window.order.push_back({key});
     peers.window.order.push_back({key});
   }
@@ -130,8 +133,8 @@ PlanPtr CompleteOrder(const PlanPtr& plan, const Window& window, const std::vect
 
 }  // namespace
 
-bool CanTieOnZeros(const PlanPtr& node, PassContext& context) {
-  if (node->inputs.empty() || ListSignBits(node->inputs.front()).empty()) return false;
+bool CanTieOnEqualValues(const PlanPtr& node, const ColumnSet& sensitive_columns, PassContext& context) {
+  if (node->inputs.empty() || ListRepresentations(node, sensitive_columns).empty()) return false;
   if (const auto* sort = node->GetIf<Sort>()) {
     return !sort->barrier_id && (sort->limit || sort->offset > 0) &&
            !context.analyzer.IsUnique(node->inputs.front(), GetPlainColumns(GetExpressions(*sort)));
@@ -141,11 +144,10 @@ bool CanTieOnZeros(const PlanPtr& node, PassContext& context) {
          std::ranges::any_of(window->calls, DependsOnOrderOfPeers) && CanHavePeers(context.analyzer, node);
 }
 
-PlanPtr BreakNodeTies(const PlanPtr& node, PassContext& context, bool orders_zeros) {
-  const bool adds_signs = orders_zeros && CanTieOnZeros(node, context);
-  if (!adds_signs && !HasTies(context.analyzer, node)) return node;
+PlanPtr BreakNodeTies(const PlanPtr& node, const ColumnSet& sensitive_columns, PassContext& context) {
+  if (!CanTieOnEqualValues(node, sensitive_columns, context) && !HasTies(context.analyzer, node)) return node;
   std::vector<ExpressionPtr> last_keys = HashUnshareableColumns(node, context);
-  if (adds_signs) std::ranges::copy(ListSignBits(node->inputs.front()), std::back_inserter(last_keys));
+  for (const ExpressionPtr& key : ListRepresentations(node, sensitive_columns)) FindOrAppend(last_keys, key);
   if (const auto* window = node->GetIf<Window>()) return CompleteOrder(node, *window, last_keys, context);
   Sort sort = *node->GetIf<Sort>();
   sort.keys = BreakTies(context.analyzer, node->inputs.front(), sort.keys,
@@ -155,9 +157,15 @@ PlanPtr BreakNodeTies(const PlanPtr& node, PassContext& context, bool orders_zer
 }
 
 PlanPtr BreakWindowTies(const PlanPtr& plan, PassContext& context) {
+  const ColumnSet sensitive_columns = FindRepresentationSensitiveColumns(plan);
   return TransformBottomUp(plan, [&](const PlanPtr& node) {
+    if (context.IsPublic(node)) return node;
     const auto* window = node->GetIf<Window>();
-    return window != nullptr && !context.IsPublic(node) ? CompleteOrder(node, *window, {}, context) : node;
+    // Rewrites copy a limit without ties freely.
+    if (CanTieOnEqualValues(node, sensitive_columns, context) &&
+        (window != nullptr || !HasTies(context.analyzer, node)))
+      return BreakNodeTies(node, sensitive_columns, context);
+    return window != nullptr ? CompleteOrder(node, *window, {}, context) : node;
   });
 }
 

@@ -15,10 +15,11 @@ namespace tercet {
 PlanPtr BreakWindowTies(const PlanPtr& plan, PassContext& context);
 
 // The same for `node` alone, which may also be a limit. Any other node is returned unchanged.
-// With `orders_zeros`, the order also tells 0.0 from -0.0.
-PlanPtr BreakNodeTies(const PlanPtr& node, PassContext& context, bool orders_zeros = false);
+// In `sensitive_columns`, the order also tells equal values apart, such as 0.0 and -0.0.
+PlanPtr BreakNodeTies(const PlanPtr& node, const ColumnSet& sensitive_columns, PassContext& context);
 
-// True if `node` is a limit or a window whose result depends on the order of tied rows with a DOUBLE column.
-bool CanTieOnZeros(const PlanPtr& node, PassContext& context);
+// True if `node` is a limit or a window whose result depends on the order of tied rows, which can have equal
+// values that differ in one of `sensitive_columns`.
+bool CanTieOnEqualValues(const PlanPtr& node, const ColumnSet& sensitive_columns, PassContext& context);
 
 }  // namespace tercet
