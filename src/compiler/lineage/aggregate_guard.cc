@@ -241,6 +241,11 @@ class GuardRewriter {
     for (const ExpressionPtr& key : cells.distinct_keys)
       counted = JoinEntityCounts(counted, aggregate.groups, rows, key, cells.counts, analyzer_, next_id_,
                                  violations);
+    for (const HiddenSource& source : rows.sources) {
+      if (cells.flags.HasPredicates())
+        counted =
+            JoinFlagTests(counted, aggregate.groups, rows, source, cells.flags, analyzer_, next_id_, violations);
+    }
     return counted;
   }
 

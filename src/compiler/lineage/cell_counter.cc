@@ -35,6 +35,36 @@ CellCounter::CellCounter(const PlanPtr& plan, PlanPtr input, PlanAnalyzer& analy
       analyzer_(analyzer),
       next_id_(next_id) {}
 
+CellCounter::CellCounter(std::vector<ExpressionPtr> groups, PlanPtr input, PlanAnalyzer& analyzer,
+                         ColumnId& next_id)
+    : aggregate_{std::move(groups)}, input_(std::move(input)), analyzer_(analyzer), next_id_(next_id) {
+  for (const ExpressionPtr& group : aggregate_.groups) columns_.push_back({next_id_++, group->type});
+}
+
+CellCounter CellCounter::AggregateByFirstGroups(size_t group_count) const {
+  std::vector<ExpressionPtr> groups = MakeColumns(columns_);
+  groups.resize(group_count);
+  return {std::move(groups), BuildNode(), analyzer_, next_id_};
+}
+
+PlanPtr CellCounter::JoinByGroups(const PlanPtr& plan) const {
+  std::vector<ExpressionPtr> equalities(aggregate_.groups.size());
+  for (size_t index = 0; index < equalities.size(); ++index)
+    equalities[index] =
+        MakePredicate(kIsNotDistinctFrom, {MakeColumn(plan->columns[index]), MakeColumn(columns_[index])});
+  return MakeJoin(JoinType::kInner, plan, BuildNode(), MakeConjunction(std::move(equalities)));
+}
+
+CellSize CellCounter::MeasureCell(const ExpressionPtr& cell, const HiddenSource& source) {
+  std::vector<ExpressionPtr> violations;
+  AppendViolations(cell, source, /*needs_three_rows=*/false, violations);
+  const ExpressionPtr is_small =
+      MakePredicate(kCoalesce, {MakeDisjunction(std::move(violations)), MakeBoolean(false)});
+  const ExpressionPtr has_rows =
+      CompareCount(kGreater, source.is_foreign ? AddConjunct(cell, source.is_foreign) : cell, 0);
+  return {has_rows, is_small, AddConjunct(has_rows, MakePredicate(kNot, {is_small}))};
+}
+
 void CellCounter::AppendViolations(ExpressionPtr cell, const HiddenSource& source, bool needs_three_rows,
                                    std::vector<ExpressionPtr>& violations) {
   if (source.is_foreign) cell = AddConjunct(cell, source.is_foreign);
@@ -68,12 +98,10 @@ ExpressionPtr CellCounter::TestCountCells(const std::vector<ExpressionPtr>& cell
   std::vector<ExpressionPtr> is_large = has_rows;
   for (size_t index = 0; index < cells.size(); ++index) {
     if (IsConstant(cells[index], 0)) continue;
-    std::vector<ExpressionPtr> violations;
-    AppendViolations(cells[index], source, /*needs_three_rows=*/false, violations);
-    is_small[index] = MakePredicate(kCoalesce, {MakeDisjunction(std::move(violations)), MakeBoolean(false)});
-    has_rows[index] = CompareCount(
-        kGreater, source.is_foreign ? AddConjunct(cells[index], source.is_foreign) : cells[index], 0);
-    is_large[index] = AddConjunct(has_rows[index], MakePredicate(kNot, {is_small[index]}));
+    const CellSize size = MeasureCell(cells[index], source);
+    has_rows[index] = size.has_rows;
+    is_small[index] = size.is_small;
+    is_large[index] = size.is_large;
   }
   std::vector<ExpressionPtr> lacks_pair;  // by condition
   for (size_t bit = 1; bit < cells.size(); bit *= 2) {

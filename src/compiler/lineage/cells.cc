@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 #include <span>
 
@@ -166,54 +167,6 @@ void AddArgumentColumn(const AggregateCall& call, bool is_read, const SummedRows
   }
 }
 
-// Beside a count, the sum of a column also shows its total distance from a constant, such as the rows in
-// which a flag is not 1. Appends the cells of those rows for `sum`, the division of that column.
-void AppendDeviatingRows(const Division& sum, const PlainFormChecker& checker, const ValueBounds& bounds,
-                         std::vector<ExpressionPtr>& cells) {
-  Division distance = sum;
-  for (const ExpressionPtr& constant : checker.ListDefaultValues(sum.amount, bounds)) {
-    for (const Function comparison : {Function::kNotEqual, Function::kIsDistinctFrom}) {
-      if (comparison == Function::kIsDistinctFrom && !bounds.is_nullable) continue;
-      distance.is_nonzero = MakePredicate(comparison, {sum.amount, constant});
-      AppendDividedRows(distance, distance.MakeContribution(), cells);
-    }
-  }
-}
-
-// Flags can add up to a count in all rows but one. For `sum`, a division of integer columns with few values,
-// appends the cells of the rows in which several columns do not add up to 1 or -1, or in which one column
-// differs from the condition of a count. They do not count toward kMaxCellCount.
-void AppendFlagMismatches(const Division& sum, const std::vector<AggregateCall>& counts,
-                          std::vector<ExpressionPtr>& cells) {
-  using enum Function;
-  const auto compare = [&](Function comparison, int value) {
-    return MakePredicate(comparison, {sum.amount, MakeConstant(BigInt(value), sum.amount->type)});
-  };
-  if (sum.value_count > 1) {
-    Division distance = sum;
-    for (const int value : {1, -1}) {
-      distance.is_nonzero = compare(kNotEqual, value);
-      for (const ExpressionPtr& cell : DivideRows(distance, distance.MakeContribution())) {
-        if (!IsConstant(cell, 0)) FindOrAppend(cells, cell);
-      }
-    }
-    return;
-  }
-  const auto is_unconditional = [](const AggregateCall& count) { return IsConstant(count.filter, 1); };
-  for (const AggregateCall& count : counts) {
-    if (count.is_distinct || is_unconditional(count)) continue;
-    const ExpressionPtr is_counted = MakePredicate(kCoalesce, {count.filter, MakeBoolean(false)});
-    const auto append_cell = [&](const ExpressionPtr& if_counted, const ExpressionPtr& otherwise) {
-      Division distance = sum;
-      distance.is_nonzero = MakeCase({is_counted, if_counted, otherwise});
-      FindOrAppend(cells, distance.MakeContribution());
-    };
-    append_cell(compare(kIsDistinctFrom, 1), sum.is_nonzero);
-    if (std::ranges::any_of(counts, is_unconditional))
-      append_cell(sum.is_nonzero, compare(kIsDistinctFrom, 1));
-  }
-}
-
 }  // namespace
 
 void AppendCells(const std::vector<Division>& divisions, std::vector<ExpressionPtr>& cells) {
@@ -273,21 +226,10 @@ Cells ListCells(const PlanPtr& plan, const SummedRows& rows, const ColumnSet& un
     divisions.erase(divisions.begin());
   }
   AppendCells(divisions, cells.predicates);
-  for (const Division& division : divisions) {
-    if (division.value_count == 1 && !cells.counts.empty())
-      AppendDeviatingRows(division, checker, analyzer.GetBounds(rows.plan, division.amount),
-                          cells.predicates);
-  }
-  ColumnSet flags;
-  for (const ExpressionPtr& value : ListValues(summands)) {
-    if (IsIntegerOrDecimal(value->type) && value->type.scale == 0 &&
-        !checker.ListDefaultValues(value, analyzer.GetBounds(rows.plan, value)).empty())
-      flags.insert(value->column);
-  }
-  for (const Division& division : divisions) {
-    if (division.amount && !cells.counts.empty() && IsExactType(division.amount->type) &&
-        ReadsOnly(division.amount, flags))
-      AppendFlagMismatches(division, cells.counts, cells.predicates);
+  cells.flags = ListFlagTotals(summands, cells.counts, rows, checker, analyzer);
+  if (!cells.flags.HasPredicates()) {
+    for (const ExpressionPtr& deviation : cells.flags.deviations | std::views::join)
+      FindOrAppend(cells.predicates, deviation);
   }
   return cells;
 }

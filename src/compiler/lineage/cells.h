@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "compiler/lineage/divisions.h"
+#include "compiler/lineage/summed_flags.h"
 #include "compiler/lineage/summed_rows.h"
 
 namespace tercet {
@@ -24,6 +25,7 @@ struct Cells {
   // The distinct counts and row counts that the calls show, and the keys of distinct_counts.h among them.
   std::vector<AggregateCall> counts;
   std::vector<ExpressionPtr> distinct_keys;
+  FlagTotals flags;  // among `predicates` unless they have predicates of their own
 };
 
 // Appends the predicate of each cell that `cells` lack. Throws DetailError if they are too many.

@@ -86,16 +86,9 @@ PlanPtr JoinEntityCounts(const PlanPtr& plan, const std::vector<ExpressionPtr>& 
     sources.push_back(entity_rows.AddSource(source, rows.plan, analyzer));
   const PlanPtr entities = entity_rows.BuildNode(rows.plan);
 
-  Aggregate totals;
-  std::vector<PlanColumn> labels;
-  std::vector<ExpressionPtr> equalities;
-  for (size_t index = 0; index < groups.size(); ++index) {
-    totals.groups.push_back(MakeColumn(entities->columns[index]));
-    labels.push_back({next_id++, groups[index]->type});
-    equalities.push_back(
-        MakePredicate(kIsNotDistinctFrom, {MakeColumn(plan->columns[index]), MakeColumn(labels.back())}));
-  }
-  CellCounter counter(MakeNode(totals, {entities}, labels), entities, analyzer, next_id);
+  std::vector<ExpressionPtr> labels = MakeColumns(entities->columns);
+  labels.resize(groups.size());
+  CellCounter counter(std::move(labels), entities, analyzer, next_id);
   const ExpressionPtr entity = MakeColumn(entities->columns[groups.size()]);
   for (const Division& division : ListDivisions(weights, kMaxCountsWithDistinct)) {
     if (division.value_count == 1 || !Intersects(GetColumns(division.amount), key_weight_columns)) continue;
@@ -107,7 +100,7 @@ PlanPtr JoinEntityCounts(const PlanPtr& plan, const std::vector<ExpressionPtr>& 
     violations.push_back(
         MakeConjunction({MakeDisjunction(tests), counter.CompareCount(kEqual, lacks_key, 0)}));
   }
-  return MakeJoin(JoinType::kInner, plan, counter.BuildNode(), MakeConjunction(std::move(equalities)));
+  return counter.JoinByGroups(plan);
 }
 
 }  // namespace tercet

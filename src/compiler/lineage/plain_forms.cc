@@ -230,19 +230,17 @@ void PlainFormChecker::CheckSummedColumn(ColumnId column) const {
   }
 }
 
-std::vector<ExpressionPtr> PlainFormChecker::ListDefaultValues(const ExpressionPtr& column,
-                                                               const ValueBounds& bounds) const {
-  const SqlType& type = column->type;
-  if (!bounds.domain && !HasFewValues(catalog_, origins_.at(column->column), recipient_)) return {};
-  if (!IsExactType(type)) return {MakeConstant(1.0, type)};
-  BigInt one;
-  mpz_ui_pow_ui(one.get_mpz_t(), 10, type.scale);
-  std::set<BigInt> values = {one};
-  if (bounds.domain || GetTable(column->column).columns[origins_.at(column->column).column].range)
-    values.insert({bounds.range.minimum, bounds.range.maximum});
+bool PlainFormChecker::IsFlag(ColumnId column, const ValueBounds& bounds) const {
+  return bounds.domain || HasFewValues(catalog_, origins_.at(column), recipient_);
+}
+
+std::vector<ExpressionPtr> PlainFormChecker::ListDeclaredExtremes(const ExpressionPtr& column,
+                                                                  const ValueBounds& bounds) const {
+  const bool has_range = GetTable(column->column).columns[origins_.at(column->column).column].range.has_value();
+  if (!IsExactType(column->type) || !(bounds.domain || has_range)) return {};
   std::vector<ExpressionPtr> constants;
-  for (const BigInt& value : values) {
-    if (value != 0 && bounds.range.Contains({value, value})) constants.push_back(MakeConstant(value, type));
+  for (const BigInt& value : {bounds.range.minimum, bounds.range.maximum}) {
+    if (value != 0) FindOrAppend(constants, MakeConstant(value, column->type));
   }
   return constants;
 }

@@ -36,8 +36,10 @@ class PlainFormChecker {
   // Returns the hidden column on which `test` depends.
   std::optional<ColumnId> CheckTest(const ExpressionPtr& test);
 
-  // The values that `column`, a summed one, may have in nearly all rows: none unless it has few values.
-  std::vector<ExpressionPtr> ListDefaultValues(const ExpressionPtr& column, const ValueBounds& bounds) const;
+  // Whether `column`, a summed one, has few values.
+  bool IsFlag(ColumnId column, const ValueBounds& bounds) const;
+  // The ends of the declared domain or range of `column`, other than 0.
+  std::vector<ExpressionPtr> ListDeclaredExtremes(const ExpressionPtr& column, const ValueBounds& bounds) const;
 
   // The columns that the checked forms use as they would a customer's ID, whether or not it is one.
   const ColumnSet& GetUndeclaredKeys() const { return undeclared_keys_; }

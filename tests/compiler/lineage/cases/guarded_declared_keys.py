@@ -81,10 +81,13 @@ def start_staged_loans(federation: Federation) -> None:
     start_federation(
         federation,
         "CREATE TABLE loans (id BIGINT NOT NULL, stage INTEGER NOT NULL, is_stage1 INTEGER NOT NULL, "
-        "is_stage2 INTEGER NOT NULL, is_stage3 INTEGER NOT NULL);",
+        "is_stage2 INTEGER NOT NULL, is_stage3 INTEGER NOT NULL, double_flag DOUBLE NOT NULL, "
+        "decimal_flag DECIMAL(3,2) NOT NULL, level INTEGER NOT NULL, one INTEGER NOT NULL);",
         '[tables.loans]\nowners = ["b", "c"]\nkeys = [["id"]]\n',
     )
     flags = ", ".join(f"(stage = {stage})::INTEGER AS is_stage{stage}" for stage in (1, 2, 3))
+    flags += ", is_stage1::DOUBLE AS double_flag, is_stage2::DECIMAL(3,2) AS decimal_flag"
+    flags += ", stage AS level, 1 AS one"
     for index, owner in enumerate("bc"):
         select = f"SELECT 2 * i + {index} AS id, if(id = 7, 4, 1 + i % 3)::INTEGER AS stage, {flags}"
         federation.load_table(owner, "loans", f"{select} FROM range(300) n(i)")
@@ -110,3 +113,19 @@ def case_flag_beside_two_counts_marks_single_row(federation: Federation) -> None
     start_staged_loans(federation)
     counts = "count(*) - count_if(stage = 2) - count_if(stage = 3)"
     check_withheld(federation, f"SELECT {counts} - sum(is_stage1) FROM loans")
+
+
+def case_any_flags_beside_any_counts_mark_single_row(federation: Federation) -> None:
+    """Nor do several flags beside a condition, flags of other types, or flags under a condition."""
+    start_staged_loans(federation)
+    for output in (
+        "count(*) - count_if(stage = 3) - sum(is_stage1) - sum(is_stage2)",
+        "count(*) - sum(double_flag) - sum(decimal_flag) - sum(is_stage3)",
+        "count_if(stage <> 2) - count_if(stage = 3) - sum(double_flag)",
+        "count(*) + count_if(stage = 2) + 2 * count_if(stage = 3) - sum(level)",
+        "count(*) - sum(one) FILTER (stage < 4)",
+    ):
+        check_withheld(federation, f"SELECT {output} FROM loans")
+    counts = "count(*), count_if(stage = 2), count_if(stage = 3)"
+    rows = run_sql(federation, f"SELECT {counts}, sum(is_stage1), sum(level) FROM loans WHERE stage < 4")
+    check_condition(rows == [["599", "200", "200", "199", "1199"]], "the totals of all stages", rows)
