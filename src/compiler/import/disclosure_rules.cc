@@ -297,7 +297,7 @@ class RuleRewriter {
     return result;
   }
 
-  RuleTotals FindTotals(const Aggregate& aggregate, const PlanPtr& input, const RuleUse& use) const {
+  RuleTotals FindTotals(const Aggregate& aggregate, const PlanPtr& input, const RuleUse& use) {
     const PlanPtr scan = ListRuledScans(input, federation_).at(use.scan_index);
     ColumnSet nullable_columns;
     for (size_t index = 0; index < scan->columns.size(); ++index) {
@@ -305,7 +305,7 @@ class RuleRewriter {
         nullable_columns.insert(scan->columns[index].id);
     }
     try {
-      return ListRuleTotals(aggregate, input, scan, nullable_columns);
+      return ListRuleTotals(aggregate, input, scan, next_id_, nullable_columns);
     } catch (const UserError& error) {
       RefuseUnderRule(*use.table, use.rule, error.what());
     }

@@ -1,8 +1,7 @@
 #include "compiler/import/rule_totals.h"
 
 #include <algorithm>
-#include <cmath>
-#include <map>
+#include <memory>
 #include <set>
 
 #include "common/error.h"
@@ -27,13 +26,16 @@ struct ExposedRows {
   ColumnSet derived_columns;  // those of `source`, and what is computed from them
 };
 
-ExposedRows ExposeOperands(const PlanPtr& plan, const PlanPtr& scan) {
-  if (plan == scan || plan->GetIf<Aggregate>() != nullptr || plan->GetIf<Union>() != nullptr)
-    return {plan, plan, {}, GetColumns(plan)};
+// `new_source`, unless it is null, replaces the source, and has further outputs.
+ExposedRows ExposeOperands(const PlanPtr& plan, const PlanPtr& scan, const PlanPtr& new_source = nullptr) {
+  if (plan == scan || plan->GetIf<Aggregate>() != nullptr || plan->GetIf<Union>() != nullptr) {
+    const PlanPtr& source = new_source ? new_source : plan;
+    return {source, source, {}, GetColumns(source)};
+  }
   std::vector<PlanPtr> inputs = plan->inputs;
   PlanPtr& input =
       *std::ranges::find_if(inputs, [&](const PlanPtr& node) { return ContainsNode(node, scan); });
-  ExposedRows rows = ExposeOperands(input, scan);
+  ExposedRows rows = ExposeOperands(input, scan, new_source);
   input = rows.plan;
   if (plan->GetIf<Project>() == nullptr) {
     rows.plan = ReplaceInputs(plan, std::move(inputs));
@@ -115,105 +117,146 @@ class TermCollector {
   std::set<ExpressionPtr> visited_;  // definitions share their operands
 };
 
-// By column, the constant factors that scale its terms below an inner aggregate or a union.
-using InnerFactors = std::map<ColumnId, std::set<double>>;
-
-InnerFactors CheckInnerColumns(const ExposedRows& rows, const std::vector<Summand>& summands,
-                               const PlanPtr& scan);
-
-// An inner aggregate or a union passes on only the result of `value`, an expression over its `input`. Returns
-// the factors of its terms.
-std::set<double> CheckInnerValue(const ExpressionPtr& value, const PlanPtr& input, const PlanPtr& scan) {
-  const ExposedRows rows = ExposeOperands(input, scan);
-  const Summand summand = ParseSummand(value, rows.definitions);
+// The terms of `summand` that have no terms themselves. An inner aggregate or a union passes on only its result.
+std::vector<Summand> ListInnerTerms(const ExposedRows& rows, const Summand& summand) {
   TermCollector collector(rows, summand);
   if (collector.has_known_term && !collector.terms.empty()) {
     throw UserError(
         "a constant or another table's column that is added to a value below an inner aggregate or a union; "
         "add it in the last aggregate, or to its result");
   }
-  for (Summand& term : collector.terms) term.factor *= summand.factor;
   collector.terms.push_back(summand);
-  const InnerFactors inner_factors = CheckInnerColumns(rows, collector.terms, scan);
-  std::set<double> factors;
-  for (const Summand& term : collector.terms) {
-    if (term.value && IsColumn(term.value) && inner_factors.contains(term.value->column)) {
-      for (const double factor : inner_factors.at(term.value->column)) factors.insert(factor * term.factor);
-    } else {
-      factors.insert(term.factor);
-    }
-  }
-  std::erase_if(factors, [](double factor) { return !std::isnormal(factor); });
-  return factors.empty() ? std::set{1.0} : factors;
+  std::erase_if(collector.terms, [&](const Summand& term) {
+    return !term.value || !IsNumberType(term.value->type) ||
+           !Intersects(GetColumns(term.value), rows.derived_columns) || !TermCollector(rows, term).terms.empty();
+  });
+  return collector.terms;
 }
 
-// Checks the columns of `rows.source` that are values of `summands`, and returns their factors.
-InnerFactors CheckInnerColumns(const ExposedRows& rows, const std::vector<Summand>& summands,
-                               const PlanPtr& scan) {
-  const PlanPtr& source = rows.source;
-  const ColumnSet columns = GetPlainColumns(ListValues(summands));
-  InnerFactors factors;
-  for (const PlanPtr& input : source->inputs) {
-    if (!ContainsNode(input, scan)) continue;
-    Substitution values =
-        source->GetIf<Union>() != nullptr ? MapColumnsByIndex(source, input) : GetDefinitions(source);
-    for (const auto& [call, column] : ListCalls(source)) {
-      if (!IsCount(call)) values[column.id] = call.arguments.front();
-    }
-    for (const auto& [column, value] : values) {
-      if (columns.contains(column)) factors[column].merge(CheckInnerValue(value, input, scan));
-    }
-  }
-  return factors;
+// The value of `term`, without its factor, or NULL where one of its conditions fails.
+ExpressionPtr MakeTermValue(const Summand& term) {
+  if (term.conditions.empty()) return term.value;
+  return MakeCase({CombineConditions(term.conditions), term.value, MakeConstant({}, term.value->type)});
 }
 
-// Whether all `values` are constant multiples of one sum that `rows.source` computes from a column of `scan`.
-bool AreProportional(const ExposedRows& rows, const std::vector<ExpressionPtr>& values, const PlanPtr& scan) {
-  if (rows.source->GetIf<Aggregate>() == nullptr) return false;
-  const ExposedRows inner_rows = ExposeOperands(rows.source->inputs[0], scan);
-  const ColumnSet columns = GetPlainColumns(values);
-  std::vector<Summand> arguments;
-  for (const auto& [call, column] : ListCalls(rows.source)) {
-    if (columns.contains(column.id) && call.function == kSum && !call.is_distinct)
-      arguments.push_back(ParseArgument(call, inner_rows.definitions));
+// Makes an inner aggregate or a union also output each term of its values, without its factor:
+//
+//   sum(5 * x - 2 * y)   =>   sum(5 * x - 2 * y), sum(x), sum(y)
+class TermCarrier {
+ public:
+  // `rows` is a plan that contains `scan`.
+  TermCarrier(const PlanPtr& rows, const PlanPtr& scan, ColumnId& next_id)
+      : rows_(rows), scan_(scan), source_(ExposeOperands(rows, scan).source), next_id_(next_id) {
+    if (source_ == scan) return;
+    input_index_ = static_cast<size_t>(std::ranges::distance(
+        source_->inputs.begin(),
+        std::ranges::find_if(source_->inputs, [&](const PlanPtr& input) { return ContainsNode(input, scan); })));
+    inner_rows_ = ExposeOperands(source_->inputs[input_index_], scan);
+    inner_ = std::make_unique<TermCarrier>(source_->inputs[input_index_], scan, next_id);
+    if (const auto* aggregate = source_->GetIf<Aggregate>()) aggregate_ = *aggregate;
+    columns_ = source_->columns;
+    if (!aggregate_) union_values_ = MakeColumns(source_->inputs[input_index_]->columns);
   }
-  return inner_rows.source == scan && arguments.size() == values.size() &&
-         std::ranges::all_of(arguments, [&](const Summand& argument) {
-           return argument.value && IsColumn(argument.value) && arguments[0].value &&
-                  AreEqual(argument.value, arguments[0].value) &&
-                  std::ranges::equal(argument.conditions, arguments[0].conditions, AreEqual);
-         });
-}
 
-// The recipient can divide a sum by an inner factor. Appends the sums and differences of `summands` without
-// their smallest `factors`, then without their second smallest, and so on.
-void AppendUnscaledDivisions(const std::vector<Summand>& summands, const InnerFactors& factors,
-                             std::vector<Division>& divisions) {
-  size_t max_factor_count = 0;
-  for (const auto& [column, column_factors] : factors)
-    max_factor_count = std::max(max_factor_count, column_factors.size());
-  for (size_t index = 0; index < max_factor_count; ++index) {
-    const auto get_factor = [&](const ExpressionPtr& value) {
-      if (!IsColumn(value) || !factors.contains(value->column)) return 1.0;
-      const std::set<double>& candidates = factors.at(value->column);
-      return *std::next(candidates.begin(), static_cast<ptrdiff_t>(std::min(index, candidates.size() - 1)));
-    };
-    std::set<double> selected_factors;
-    for (const ExpressionPtr& value : ListValues(summands)) selected_factors.insert(get_factor(value));
-    if (selected_factors.size() < 2) continue;
-    std::vector<Summand> unscaled = summands;
-    for (Summand& summand : unscaled) {
+  // `summands`, with each value that is an output of the source replaced by its terms.
+  std::vector<Summand> ExpandSummands(const std::vector<Summand>& summands) {
+    std::vector<Summand> expanded;
+    for (const Summand& summand : summands) {
       if (!summand.value) continue;
-      // At most 1, so that no product overflows.
-      const double scale = *selected_factors.begin() / get_factor(summand.value);
-      if (scale == 1) continue;
-      summand.value = MakeFunction(
-          kMultiply, {MakeCast(summand.value, kDoubleType), MakeConstant(scale, kDoubleType)}, kDoubleType);
+      for (const ExpressionPtr& term : AddTerms(summand.value))
+        expanded.push_back({.conditions = summand.conditions, .value = term});
     }
-    std::ranges::copy_if(ListDivisions(unscaled), std::back_inserter(divisions),
-                         [](const Division& division) { return division.value_count > 1; });
+    return expanded;
   }
-}
+
+  // The rows, which also output their operands and those terms.
+  PlanPtr BuildPlan() const { return ExposeOperands(rows_, scan_, BuildSource()).plan; }
+
+ private:
+  std::vector<ExpressionPtr> AddTerms(const ExpressionPtr& value) {
+    if (!inner_ || !IsColumn(value)) return {value};
+    const auto column = std::ranges::find(source_->columns, value->column, &PlanColumn::id);
+    if (column == source_->columns.end()) return {value};
+    const auto index = static_cast<size_t>(column - source_->columns.begin());
+    // A term of a group has one value in it, if it has no other terms.
+    AggregateCall call{kMin};
+    if (!aggregate_) {
+      call.arguments = {union_values_[index]};
+    } else if (index < aggregate_->groups.size()) {
+      call.arguments = {aggregate_->groups[index]};
+    } else {
+      call = aggregate_->calls[index - aggregate_->groups.size()];
+    }
+    if (IsCount(call)) return {value};
+    const Summand argument = ParseSummand(call.arguments[0], inner_rows_.definitions);
+    const std::vector<Summand> terms = inner_->ExpandSummands(ListInnerTerms(inner_rows_, argument));
+    const bool is_own_term = terms.size() == 1 && terms[0].value == argument.value && !argument.is_scaled;
+    if (is_own_term || terms.empty() ||
+        std::set{kBitAnd, kBitOr, kBitXor, kRegrCount, kList, kStringAgg}.contains(call.function))
+      return {value};
+    std::vector<ExpressionPtr> outputs;
+    for (const Summand& term : terms) {
+      const ExpressionPtr term_value = MakeTermValue(term);
+      outputs.push_back(aggregate_ ? AddCall(call, term_value) : AddUnionValue(term_value));
+    }
+    return outputs;
+  }
+
+  // The output of `call` with the first argument `value`.
+  ExpressionPtr AddCall(AggregateCall call, const ExpressionPtr& value) {
+    const bool is_sum = call.function == kSum;
+    call.arguments[0] = is_sum ? value : MakeCast(value, kDoubleType);
+    std::vector<AggregateCall>& calls = aggregate_->calls;
+    const auto equal_call = std::ranges::find_if(calls, [&](const AggregateCall& other) {
+      return other.function == call.function && other.is_distinct == call.is_distinct &&
+             (other.filter && call.filter ? AreEqual(other.filter, call.filter) : other.filter == call.filter) &&
+             std::ranges::equal(other.arguments, call.arguments, AreEqual);
+    });
+    const size_t index = aggregate_->groups.size() + static_cast<size_t>(equal_call - calls.begin());
+    if (equal_call == calls.end()) {
+      calls.push_back(std::move(call));
+      columns_.push_back({next_id_++, is_sum ? GetSumType(value->type) : kDoubleType});
+    }
+    return MakeColumn(columns_[index]);
+  }
+
+  ExpressionPtr AddUnionValue(const ExpressionPtr& value) {
+    const size_t index = FindOrAppend(union_values_, value);
+    if (index == columns_.size()) columns_.push_back({next_id_++, value->type});
+    return MakeColumn(columns_[index]);
+  }
+
+  PlanPtr BuildSource() const {
+    if (!inner_ || columns_.size() == source_->columns.size()) return source_;
+    if (aggregate_) return MakeNode(*aggregate_, {inner_->BuildPlan()}, columns_);
+    std::vector<PlanPtr> inputs;
+    for (size_t index = 0; index < source_->inputs.size(); ++index) {
+      const bool has_scan = index == input_index_;
+      Project values{has_scan ? union_values_ : MakeColumns(source_->inputs[index]->columns)};
+      std::vector<PlanColumn> columns;
+      for (const PlanColumn& column : columns_) {
+        if (columns.size() == values.expressions.size())
+          values.expressions.push_back(MakeConstant({}, column.type));
+        columns.push_back({next_id_++, column.type});
+      }
+      inputs.push_back(
+          MakeNode(std::move(values), {has_scan ? inner_->BuildPlan() : source_->inputs[index]}, columns));
+    }
+    return MakeNode(Union{}, std::move(inputs), columns_);
+  }
+
+  const PlanPtr rows_;
+  const PlanPtr scan_;
+  const PlanPtr source_;
+  ColumnId& next_id_;
+  size_t input_index_ = 0;  // of the input of `source_` that contains `scan_`
+  ExposedRows inner_rows_;
+  std::unique_ptr<TermCarrier> inner_;  // for that input; null if the source is the scan
+  // The source with the added outputs.
+  std::optional<Aggregate> aggregate_;
+  std::vector<ExpressionPtr> union_values_;
+  std::vector<PlanColumn> columns_;
+};
 
 // The columns of `rows` whose NULLs tell nothing about a contributor. Any result of an inner aggregate or a
 // union may rest on one of `nullable_columns`.
@@ -240,9 +283,9 @@ std::optional<Division> FindCountDivision(const Aggregate& aggregate, const Expo
   return ListDivisions(counts).front();
 }
 
-void AppendTermSums(const TermCollector& collector, std::vector<AggregateCall>& sums) {
-  for (const Division& division : ListDivisions(collector.terms)) {
-    if (division.value_count > 1 && !collector.has_known_term) continue;
+void AppendTermSums(const std::vector<Summand>& terms, bool has_known_term, std::vector<AggregateCall>& sums) {
+  for (const Division& division : ListDivisions(terms)) {
+    if (division.value_count > 1 && !has_known_term) continue;
     sums.push_back({.function = kSum,
                     .arguments = {division.amount},
                     .filter = IsConstant(division.is_summed, 1) ? nullptr : division.is_summed});
@@ -252,9 +295,10 @@ void AppendTermSums(const TermCollector& collector, std::vector<AggregateCall>& 
 }  // namespace
 
 RuleTotals ListRuleTotals(const Aggregate& aggregate, const PlanPtr& input, const PlanPtr& scan,
-                          const ColumnSet& nullable_columns) {
+                          ColumnId& next_id, const ColumnSet& nullable_columns) {
   const ExposedRows rows = ExposeOperands(input, scan);
-  RuleTotals totals{rows.plan};
+  TermCarrier carrier(input, scan, next_id);
+  RuleTotals totals;
   std::vector<Summand> summands;
   std::vector<Summand> operands;
   for (const AggregateCall& call : aggregate.calls) {
@@ -267,20 +311,24 @@ RuleTotals ListRuleTotals(const Aggregate& aggregate, const PlanPtr& input, cons
     const TermCollector collector(rows, argument);
     std::ranges::copy(collector.terms, std::back_inserter(is_sum ? summands : operands));
     std::ranges::copy(collector.operands, std::back_inserter(operands));
-    if (is_sum) AppendTermSums(collector, totals.term_sums);
-    if (!is_sum) CheckInnerColumns(rows, {argument}, scan);
+    if (is_sum) AppendTermSums(collector.terms, collector.has_known_term, totals.term_sums);
+    if (!is_sum) carrier.ExpandSummands({argument});  // refuses a known term
   }
   std::erase_if(summands, [&](const Summand& summand) {
     return summand.value && (!IsNumberType(summand.value->type) ||
                              !Intersects(GetColumns(summand.value), rows.derived_columns));
   });
-  if (ListValues(summands).size() > kMaxValueCount || ListValues(operands).size() > kMaxValueCount)
+  carrier.ExpandSummands(operands);
+  const std::vector<Summand> inner_terms = carrier.ExpandSummands(summands);
+  const std::vector<ExpressionPtr> values = ListValues(summands);
+  if (std::max({values.size(), ListValues(operands).size(), ListValues(inner_terms).size()}) > kMaxValueCount)
     throw UserError("that many terms in the arguments of one aggregate; split the query");
-  const InnerFactors factors = CheckInnerColumns(rows, summands, scan);
-  CheckInnerColumns(rows, operands, scan);
+  totals.input = carrier.BuildPlan();
   totals.divisions = ListDivisions(summands);
-  if (!AreProportional(rows, ListValues(summands), scan))
-    AppendUnscaledDivisions(summands, factors, totals.divisions);
+  if (!std::ranges::equal(ListValues(inner_terms), values, AreEqual)) {
+    std::ranges::copy(ListDivisions(inner_terms), std::back_inserter(totals.divisions));
+    AppendTermSums(inner_terms, /*has_known_term=*/false, totals.term_sums);
+  }
   const std::optional<Division> counts =
       FindCountDivision(aggregate, rows, ListColumnsWithoutNullTest(rows, scan, nullable_columns));
   if (counts && counts->predicates.empty())

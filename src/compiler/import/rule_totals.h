@@ -2,6 +2,7 @@
 //
 //   sum(x + 1), count(*)          the total of x: a summand that is not plain counts with each of its terms
 //   sum(x), sum(y)                those of lineage/divisions.h
+//   sum(s), of s = sum(2 * x + y)  also those of the subtotals sum(x) and sum(y)
 #pragma once
 
 #include <optional>
@@ -23,6 +24,6 @@ struct RuleTotals {
 // term that the aggregate cannot separate. The NULLs of `nullable_columns`, which are those
 // of `scan`, divide the counts.
 RuleTotals ListRuleTotals(const Aggregate& aggregate, const PlanPtr& input, const PlanPtr& scan,
-                          const ColumnSet& nullable_columns = {});
+                          ColumnId& next_id, const ColumnSet& nullable_columns = {});
 
 }  // namespace tercet

@@ -250,7 +250,7 @@ class GuardRewriter {
   }
 
   Cells FindCells(const PlanPtr& plan, const SummedRows& rows, const ColumnSet& unread_columns,
-                  bool has_rule) const {
+                  bool has_rule) {
     try {
       Cells cells = ListCells(plan, rows, unread_columns, analyzer_, recipient_);
       if (has_rule && cells.has_conditions)
@@ -258,7 +258,7 @@ class GuardRewriter {
       return cells;
     } catch (const DetailError&) {
       if (!was_accepted_) throw;
-      return ListEarlierCells(std::get<Aggregate>(plan->op), rows, analyzer_.GetCatalog());
+      return ListEarlierCells(std::get<Aggregate>(plan->op), rows, analyzer_.GetCatalog(), next_id_);
     }
   }
 

@@ -46,7 +46,7 @@ void AppendDisjunctCells(const ExpressionPtr& disjunction, std::vector<Expressio
 
 }  // namespace
 
-Cells ListEarlierCells(Aggregate aggregate, const SummedRows& rows, const Catalog& catalog) {
+Cells ListEarlierCells(Aggregate aggregate, const SummedRows& rows, const Catalog& catalog, ColumnId& next_id) {
   Cells cells{{MakeBoolean(true)}};
   std::vector<AggregateCall> counts;
   for (AggregateCall& call : aggregate.calls) {
@@ -76,7 +76,7 @@ Cells ListEarlierCells(Aggregate aggregate, const SummedRows& rows, const Catalo
       if (IsIdentifierColumn(catalog.federation, {scan->table, scan->column_indexes[index]}))
         identifiers.insert(node->columns[index].id);
     }
-    AppendCells(ListRuleTotals(aggregate, rows.plan, node).divisions, cells.predicates);
+    AppendCells(ListRuleTotals(aggregate, rows.plan, node, next_id).divisions, cells.predicates);
   }
   for (const ExpressionPtr& group : aggregate.groups) CheckLabel(group, rows, identifiers);
   for (const ExpressionPtr& conjunct : rows.conjuncts) {

@@ -1,7 +1,7 @@
 """A rule judges the terms of a subtotal as it judges those of the last aggregate's argument."""
 
 from loan_federation import run_sql
-from ruled_reports import SUBTOTALS, start_ruled_loans
+from ruled_reports import SUBTOTALS, check_banks, start_ruled_loans
 from support import Federation, check_condition
 
 
@@ -40,3 +40,17 @@ def case_factors_in_opposite_order(federation: Federation) -> None:
 def case_terms_without_factors(federation: Federation) -> None:
     """Twice the second total minus the first is the arrears."""
     check_single_arrears_are_hidden(federation, "sum(amount + paid)", "sum(amount)")
+
+
+def case_terms_below_several_operators(federation: Federation) -> None:
+    """Terms count through nested subtotals, averages and a union. Harmless ones remove no row."""
+    start_ruled_loans(federation)
+    for subtotals in (
+        "SELECT borrower, bank, sum(x * 3) x, sum(y) y FROM (SELECT borrower, bank, a, sum({}) x, "
+        "sum(amount) y FROM loans GROUP BY ALL) GROUP BY ALL",
+        "SELECT borrower, bank, avg({}) x, avg(amount) y FROM loans GROUP BY ALL HAVING count(*) > 0",
+        "SELECT borrower, bank, {} x, amount y FROM loans UNION ALL SELECT -1, 1, 0, 0",
+    ):
+        for argument, expected_banks in (("amount * 5 - paid * 2", "12"), ("amount * 5 - n0 * 2", "123")):
+            sql = f"SELECT bank, sum(x), sum(y) FROM ({subtotals.format(argument)})"
+            check_banks(federation, sql, expected_banks)
