@@ -13,6 +13,7 @@
 #include "compiler/lineage/column_cardinality.h"
 #include "compiler/lineage/output_lineage.h"
 #include "compiler/lineage/selected_columns.h"
+#include "compiler/lineage/summand.h"
 #include "plan/canonical_plan.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
@@ -107,6 +108,15 @@ std::string DescribeGranularity(const Federation& federation, const OutputLineag
   return fmt::format("{}grouped by {}, and not by a key.", kCoarseRowsPrefix, fmt::join(groups, ", "));
 }
 
+// Whether only `visible_to` keeps the `columns` of `table`, and so its rows, from being hidden.
+bool IsShownByAnnotation(const TableDefinition& table, const std::set<size_t>& columns,
+                         const std::string& recipient) {
+  return !table.is_public && !table.allow_row_level_release && table.owners != std::vector{recipient} &&
+         !columns.empty() && std::ranges::all_of(columns, [&](size_t column) {
+           return std::ranges::count(table.columns[column].visible_to, recipient) > 0;
+         });
+}
+
 std::vector<std::string> ListDisclosures(const Federation& federation, const Query& query,
                                          const ScannedColumns& used_columns, const std::string& recipient) {
   std::vector<std::string> disclosures;
@@ -116,6 +126,12 @@ std::vector<std::string> ListDisclosures(const Federation& federation, const Que
       disclosures.push_back(fmt::format(
           "A row is removed unless {} or more values of {}.{} contribute, each at most {}% of a sum.",
           rule.min_count, name, table.columns[rule.column].name, rule.max_percent));
+    }
+    if (IsShownByAnnotation(table, columns, recipient)) {
+      disclosures.push_back(
+          fmt::format("The query reads only columns of {} that are visible to {}. Even without --allow-detail, "
+                      "its answer can show how many rows each value has, and which values share a row.",
+                      name, recipient));
     }
     std::map<std::string, std::vector<std::string>> columns_by_viewer;
     for (const size_t column : columns) {
@@ -169,6 +185,46 @@ std::vector<std::string> ListDisclosures(const Federation& federation, const Que
 }
 
 }  // namespace
+
+std::vector<std::string> DescribeRemovalByNulls(const Federation& federation, const PlanPtr& unruled_root) {
+  const auto has_rule = [&](const auto& table) {
+    return !federation.tables.at(table.first).disclosure_rules.empty();
+  };
+  if (std::ranges::none_of(ListScannedColumns(unruled_root), has_rule)) return {};
+  std::set<std::string> sentences;
+  for (const PlanPtr& node : ListNodes(unruled_root)) {
+    const auto* aggregate = node->GetIf<Aggregate>();
+    if (aggregate == nullptr) continue;
+    std::vector<AggregateCall> counts = aggregate->calls;
+    std::erase_if(counts, [](const AggregateCall& call) {
+      const bool sums_constant = call.function == Function::kSum && !ParseArgument(call).value;
+      return !IsCount(call) && call.function != Function::kAvg && !sums_constant;
+    });
+    if (counts.size() < 2) continue;
+    Project arguments;
+    std::vector<PlanColumn> columns;
+    ColumnId next_id = GetUnusedColumnId(node);
+    for (const AggregateCall& call : counts) {
+      for (const ExpressionPtr& argument : call.arguments) {
+        arguments.expressions.push_back(argument);
+        columns.push_back({next_id++, argument->type});
+      }
+    }
+    const Query counted{MakeNode(arguments, node->inputs, columns), std::vector<std::string>(columns.size())};
+    const OutputLineage lineage = TraceOutputs(counted, federation);
+    for (const OutputSource& source : lineage.sources | std::views::join) {
+      const TableDefinition& table = federation.tables.at(source.column.table);
+      if (table.disclosure_rules.empty() || source.use == SourceUse::kRowSelector ||
+          !table.columns[source.column.column].is_nullable)
+        continue;
+      sentences.insert(EscapeControlCharacters(fmt::format(
+          "A row can also be removed, without a notice, if {} is NULL for some of its contributors, but for "
+          "fewer than a rule requires. A filter on IS NOT NULL, or coalesce with 0, avoids that.",
+          FormatColumnName(federation, source.column))));
+    }
+  }
+  return {sentences.begin(), sentences.end()};
+}
 
 std::string DescribeDetail(const std::string& detail, const std::string& recipient) {
   if (!detail.empty())

@@ -274,8 +274,9 @@ ColumnSet ListColumnsWithoutNullTest(const ExposedRows& rows, const PlanPtr& sca
 std::optional<Division> FindCountDivision(const Aggregate& aggregate, const ExposedRows& rows,
                                           const ColumnSet& untested_columns) {
   std::vector<Summand> counts;
-  for (const AggregateCall& call : aggregate.calls) {
+  for (AggregateCall call : aggregate.calls) {
     if (call.function != kSum && call.function != kAvg && !IsCount(call)) continue;
+    call.is_distinct = false;  // if no value repeats, a distinct count counts the rows that are not NULL
     std::ranges::copy_if(ListSummands(call, rows.definitions, untested_columns), std::back_inserter(counts),
                          [](const Summand& summand) { return !summand.value; });
   }

@@ -8,6 +8,7 @@
 #include <regex>
 #include <set>
 
+#include "log/record_json.h"
 #include "plan/public_database.h"
 #include "server/plans/query_screen.h"
 #include "server/sql/parameter_rounding.h"
@@ -476,7 +477,7 @@ json CompareBoundPlans(const json& request) {
   const auto bind_text = [&](const char* key) { return BindText(database, request.at(key)); };
   if (request.contains("rounding_template")) {
     return FindRoundedArgument(database,
-                               ParseTemplate(request.at("rounding_template").get<std::string>()).value(),
+                               request.at("rounding_template").get<QueryTemplate>(),
                                request.at("arguments"));
   }
   if (request.contains("template")) {
@@ -544,9 +545,14 @@ void CheckRescaledArguments(const Federation& federation, const std::string& tem
 
 void CheckArgumentDigits(const Federation& federation, const std::string& template_sql,
                          const QueryArguments& arguments) {
+  CheckArgumentDigits(federation, ParseTemplate(template_sql).value(), arguments);
+}
+
+void CheckArgumentDigits(const Federation& federation, const QueryTemplate& query_template,
+                         const QueryArguments& arguments) {
   if (std::ranges::none_of(arguments | std::views::values, CountLiteralFractionDigits)) return;
   const json name =
-      CallComparison(federation, {{"rounding_template", template_sql}, {"arguments", arguments}});
+      CallComparison(federation, {{"rounding_template", query_template}, {"arguments", arguments}});
   if (!name.is_string()) return;
   throw UserError(fmt::format(
       "parameter ${}, or a value computed from it, would be rounded to the scale of another operand; "

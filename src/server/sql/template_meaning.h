@@ -37,6 +37,8 @@ void CheckRescaledArguments(const Federation& federation, const std::string& tem
 // Throws UserError if an implicit cast in `template_sql` would drop a digit of one of its `arguments`.
 void CheckArgumentDigits(const Federation& federation, const std::string& template_sql,
                          const QueryArguments& arguments);
+void CheckArgumentDigits(const Federation& federation, const QueryTemplate& query_template,
+                         const QueryArguments& arguments);
 
 enum class PlanChange {
   kNone,

@@ -7,6 +7,8 @@
 #include "common/error.h"
 #include "compiler/disclosures.h"
 #include "server/plans/query_screen.h"
+#include "server/sql/template_meaning.h"
+#include "server/sql/template_parser.h"
 
 namespace tercet {
 namespace {
@@ -73,6 +75,31 @@ std::string FormatArguments(const QueryArguments& arguments) {
   return fmt::format("{}", fmt::join(phrases, ", "));
 }
 
+// A permitted value of the DECIMAL `parameter` with the most digits after its point.
+std::string FindFinestValue(const QueryParameter& parameter) {
+  std::vector<std::string> values = parameter.values;
+  if (parameter.is_range && values.front() != values.back()) {
+    std::string digits = values.front();
+    std::erase(digits, '.');
+    values.push_back(FormatScaledInteger(BigInt(digits, 10) + 1, ParseType(parameter.type).scale));
+  }
+  return std::ranges::max(values, {}, CountFractionDigits);
+}
+
+// Appends a warning if a run refuses the permitted arguments with the most digits.
+void AddRoundingWarning(const Federation& federation, const QueryTemplate& query_template,
+                        std::vector<std::string>& disclosures) {
+  QueryArguments arguments = query_template.AddExampleArguments();
+  for (const auto& [name, parameter] : query_template.parameters) {
+    if (ParseType(parameter.type).kind == TypeKind::kDecimal) arguments[name] = FindFinestValue(parameter);
+  }
+  try {
+    CheckArgumentDigits(federation, query_template, arguments);
+  } catch (const UserError& error) {
+    disclosures.push_back(fmt::format("A run with {} is refused: {}.", FormatArguments(arguments), error.what()));
+  }
+}
+
 }  // namespace
 
 void AddArgumentDisclosures(const Catalog& catalog, const QueryTemplate& query_template,
@@ -103,6 +130,7 @@ void AddArgumentDisclosures(const Catalog& catalog, const QueryTemplate& query_t
   }
   std::erase(disclosures, "");
   std::ranges::move(additions, std::back_inserter(disclosures));
+  AddRoundingWarning(catalog.federation, query_template, disclosures);
   if (sample.is_complete) return;
   disclosures.push_back(fmt::format(
       "This report covers {} of the permitted sets of arguments. Another one can make the rows or the "
