@@ -268,9 +268,9 @@ TEST(AggregateGuardTest, NoDistinctCountMarksACustomer) {
       {kWithheld, "SELECT " + distinct + ", " + distinct + " FILTER (serial < 10), " + distinct +
                       " FILTER (serial >= 10) FROM loans WHERE serial <= 20"},
       {kWithheld, "SELECT " + distinct + ", count(*), count(fee), count(paid), count(guarantor) FROM loans"},
-      {kDetail, "SELECT " + distinct +
-                    ", count(*), count(fee), count(paid), count(guarantor), "
-                    "count_if(serial < 9) FROM loans"},
+      {kWithheld, "SELECT " + distinct +
+                      ", count(*), count(fee), count(paid), count(guarantor), "
+                      "count_if(serial < 9) FROM loans"},
   };
   for (const std::string count : {"count(*)", "avg(amount)", "sum(2)", "count(DISTINCT id)"}) {
     const std::string sql =
@@ -284,6 +284,23 @@ TEST(AggregateGuardTest, NoDistinctCountMarksACustomer) {
       {{kWithheld, "SELECT count(*), count(DISTINCT guarantor) FROM loans"},
        {kReleased, "SELECT count(*), count(DISTINCT guarantor) FROM loans WHERE serial > 2"}},
       "keys = [['guarantor']]\n");
+}
+
+// Customer c has the loans c, c + 20 and c + 40.
+TEST(AggregateGuardTest, NoDistinctCountAmongManyCountsMarksACustomer) {
+  const std::string counts =
+      "SELECT count(DISTINCT customer), count(*), count_if(serial IN (3, 4)), count_if(serial IN (5, 6)), "
+      "count_if(serial IN (7, 8)), ";
+  const std::string harmless = counts + "count_if(serial IN (9, 10)) FROM loans WHERE serial <= ";
+  const Cases cases = {
+      {kReleased, harmless + "19"},
+      {kWithheld, harmless + "20"},
+      {kReleased, harmless + "22"},
+      // The last count cancels the repeated rows of all customers but one.
+      {kWithheld, counts + "count_if(serial IN (20, 21)) FROM loans WHERE serial <= 22"},
+      {kDetail, counts + "count(DISTINCT customer) FILTER (serial < 9) FROM loans"}};
+  CheckAtOneOwnerAndOnShares(cases);
+  CheckCases({"b"}, "owners = ['b']\n", {{kReleased, harmless + "59"}}, /*was_accepted=*/true);
 }
 
 TEST(AggregateGuardTest, ASmallCellOfCountsIsHarmlessIfNoCombinationIsolatesIt) {

@@ -239,7 +239,7 @@ class GuardRewriter {
     if (is_lone_count) conditions.push_back(counter.CompareCount(Function::kGreater, MakeBoolean(true), 1));
     PlanPtr counted = counter.BuildNode();
     for (const ExpressionPtr& key : cells.distinct_keys)
-      counted = JoinEntityCounts(counted, aggregate.groups, rows, key, cells.counts, analyzer_, next_id_,
+      counted = JoinEntityCounts(counted, aggregate.groups, rows, key, cells, analyzer_, next_id_,
                                  violations);
     for (const HiddenSource& source : rows.sources) {
       if (cells.flags.HasPredicates())
@@ -255,11 +255,12 @@ class GuardRewriter {
       Cells cells = ListCells(plan, rows, unread_columns, analyzer_, recipient_);
       if (has_rule && cells.has_conditions)
         throw DetailError("a condition can make a disclosure rule remove the group of one chosen row");
-      return cells;
+      // The test of many counts also withholds harmless answers, and no owner can allow detail any more.
+      if (!was_accepted_ || !cells.has_many_counts) return cells;
     } catch (const DetailError&) {
       if (!was_accepted_) throw;
-      return ListEarlierCells(std::get<Aggregate>(plan->op), rows, analyzer_.GetCatalog(), next_id_);
     }
+    return ListEarlierCells(std::get<Aggregate>(plan->op), rows, analyzer_.GetCatalog(), next_id_);
   }
 
   // A group's absence is part of the answer, so a single row must not decide it, as it does under

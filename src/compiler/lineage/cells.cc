@@ -214,9 +214,10 @@ Cells ListCells(const PlanPtr& plan, const SummedRows& rows, const ColumnSet& un
                       std::span(summands).subspan(first_index, first_indexes[++index] - first_index), cells);
   }
   if (cells.counts.size() < 2) cells.distinct_keys.clear();
-  if (!cells.distinct_keys.empty() && cells.counts.size() > kMaxCountsWithDistinct) {
+  cells.has_many_counts = !cells.distinct_keys.empty() && cells.counts.size() > kMaxCountsWithDistinct;
+  if (cells.has_many_counts && std::ranges::count(cells.counts, true, &AggregateCall::is_distinct) > 1) {
     throw DetailError(
-        fmt::format("it has a distinct count among more than {} counts, where an average has one",
+        fmt::format("it has several distinct counts among more than {} counts, where an average has one",
                     kMaxCountsWithDistinct));
   }
 

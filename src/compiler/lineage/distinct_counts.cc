@@ -26,20 +26,21 @@ class EntityRows {
     return count.is_distinct && AreEqual(count.arguments[0], key_);
   }
 
+  ExpressionPtr CountRows(const ExpressionPtr& condition) {
+    return AddCall({.function = kCountStar, .filter = condition}, kBigintType);
+  }
+
   // What each entity adds to `count`.
   ExpressionPtr AddCount(const AggregateCall& count) {
     if (!CountsKey(count)) return AddCall(count, kBigintType);
-    return MakeCast(IsPositive(AddCall({.function = kCountStar, .filter = count.filter}, kBigintType)),
-                    kBigintType);
+    return MakeCast(IsPositive(CountRows(count.filter)), kBigintType);
   }
 
   // `source` as seen from these rows. One value of each of its identifiers stands for an entity's rows,
   // unless it has more values than the key, as a loan's ID has.
   HiddenSource AddSource(const HiddenSource& source, const PlanPtr& input, PlanAnalyzer& analyzer) {
     HiddenSource entities;
-    if (source.is_foreign)
-      entities.is_foreign =
-          IsPositive(AddCall({.function = kCountStar, .filter = source.is_foreign}, kBigintType));
+    if (source.is_foreign) entities.is_foreign = IsPositive(CountRows(source.is_foreign));
     for (const ColumnId column : source.entity_columns) {
       if (column == key_->column ||
           analyzer.GetDistinctBound(input, {column}) > analyzer.GetDistinctBound(input, {key_->column}))
@@ -52,7 +53,14 @@ class EntityRows {
     return entities;
   }
 
-  PlanPtr BuildNode(const PlanPtr& input) const { return MakeNode(aggregate_, {input}, columns_); }
+  ExpressionPtr GetKey() const { return MakeColumn(columns_[aggregate_.groups.size() - 1]); }
+
+  // A counter of the entities of each group. No call can be added afterwards.
+  CellCounter CountEntities(const PlanPtr& input, PlanAnalyzer& analyzer) const {
+    std::vector<ExpressionPtr> labels = MakeColumns(columns_);
+    labels.resize(aggregate_.groups.size() - 1);
+    return {std::move(labels), MakeNode(aggregate_, {input}, columns_), analyzer, next_id_};
+  }
 
  private:
   ExpressionPtr AddCall(AggregateCall call, const SqlType& type) {
@@ -67,39 +75,64 @@ class EntityRows {
   ColumnId& next_id_;
 };
 
-}  // namespace
-
-PlanPtr JoinEntityCounts(const PlanPtr& plan, const std::vector<ExpressionPtr>& groups,
-                         const SummedRows& rows, const ExpressionPtr& key,
-                         const std::vector<AggregateCall>& counts, PlanAnalyzer& analyzer, ColumnId& next_id,
-                         std::vector<ExpressionPtr>& violations) {
-  EntityRows entity_rows(groups, key, next_id);
+CellCounter TestSignedSums(EntityRows& entity_rows, const std::vector<HiddenSource>& sources,
+                           const std::vector<AggregateCall>& counts, const PlanPtr& input,
+                           PlanAnalyzer& analyzer, std::vector<ExpressionPtr>& violations) {
   std::vector<Summand> weights;
   ColumnSet key_weight_columns;
   for (const AggregateCall& count : counts) {
     weights.push_back({.value = entity_rows.AddCount(count)});
     if (entity_rows.CountsKey(count)) key_weight_columns.merge(GetColumns(weights.back().value));
   }
-  std::vector<HiddenSource> sources;
-  sources.reserve(rows.sources.size());
-  for (const HiddenSource& source : rows.sources)
-    sources.push_back(entity_rows.AddSource(source, rows.plan, analyzer));
-  const PlanPtr entities = entity_rows.BuildNode(rows.plan);
-
-  std::vector<ExpressionPtr> labels = MakeColumns(entities->columns);
-  labels.resize(groups.size());
-  CellCounter counter(std::move(labels), entities, analyzer, next_id);
-  const ExpressionPtr entity = MakeColumn(entities->columns[groups.size()]);
+  CellCounter counter = entity_rows.CountEntities(input, analyzer);
   for (const Division& division : ListDivisions(weights, kMaxCountsWithDistinct)) {
     if (division.value_count == 1 || !Intersects(GetColumns(division.amount), key_weight_columns)) continue;
     std::vector<ExpressionPtr> tests;
     for (const HiddenSource& source : sources)
       counter.AppendViolations(division.is_nonzero, source, /*needs_three_rows=*/false, tests);
     // The rows without a key belong to other entities, and are a cell of the distinct count.
-    const ExpressionPtr lacks_key = MakeConjunction({division.is_nonzero, MakePredicate(kIsNull, {entity})});
+    const ExpressionPtr lacks_key =
+        MakeConjunction({division.is_nonzero, MakePredicate(kIsNull, {entity_rows.GetKey()})});
     violations.push_back(
         MakeConjunction({MakeDisjunction(tests), counter.CompareCount(kEqual, lacks_key, 0)}));
   }
+  return counter;
+}
+
+CellCounter TestRepeatedRows(EntityRows& entity_rows, const std::vector<HiddenSource>& sources,
+                             const Cells& cells, const PlanPtr& input, PlanAnalyzer& analyzer,
+                             std::vector<ExpressionPtr>& violations) {
+  const ExpressionPtr one = MakeConstant(BigInt(1), kBigintType);
+  const AggregateCall& distinct = *std::ranges::find(cells.counts, true, &AggregateCall::is_distinct);
+  const ExpressionPtr is_repeated = MakePredicate(kGreater, {entity_rows.CountRows(distinct.filter), one});
+  const ExpressionPtr has_one_row = MakePredicate(kEqual, {entity_rows.CountRows(nullptr), one});
+  std::vector<ExpressionPtr> is_in_cell = cells.count_cells;
+  for (ExpressionPtr& cell : is_in_cell) {
+    if (!IsConstant(cell, 0)) cell = IsPositive(entity_rows.CountRows(cell));
+  }
+  CellCounter counter = entity_rows.CountEntities(input, analyzer);
+  for (const HiddenSource& source : sources) {
+    const CellSize repeated = counter.MeasureCell(is_repeated, source);
+    violations.push_back(repeated.is_small);
+    violations.push_back(
+        MakeConjunction({repeated.has_rows, counter.TestCountCells(is_in_cell, source, has_one_row)}));
+  }
+  return counter;
+}
+
+}  // namespace
+
+PlanPtr JoinEntityCounts(const PlanPtr& plan, const std::vector<ExpressionPtr>& groups,
+                         const SummedRows& rows, const ExpressionPtr& key, const Cells& cells,
+                         PlanAnalyzer& analyzer, ColumnId& next_id, std::vector<ExpressionPtr>& violations) {
+  EntityRows entity_rows(groups, key, next_id);
+  std::vector<HiddenSource> sources;
+  sources.reserve(rows.sources.size());
+  for (const HiddenSource& source : rows.sources)
+    sources.push_back(entity_rows.AddSource(source, rows.plan, analyzer));
+  const CellCounter counter =
+      cells.has_many_counts ? TestRepeatedRows(entity_rows, sources, cells, rows.plan, analyzer, violations)
+                            : TestSignedSums(entity_rows, sources, cells.counts, rows.plan, analyzer, violations);
   return counter.JoinByGroups(plan);
 }
 

@@ -5,21 +5,25 @@
 //   Aggregate(g; count(*) FILTER (a - b <> 0))
 //     Aggregate(g, key; a: count(*), b: 1)
 //
+// The sums and differences triple with each count. Among many, the distinct count is taken as a count of rows
+// minus the entities' repeated rows. If the entities with one row alone pass CellCounter::TestCountCells, a
+// combination counts two of them, or is a multiple of the repeated rows, which need two entities or none.
+//
 // Costs: one more grouping by the key, which the distinct count needs too.
 #pragma once
 
 #include <vector>
 
-#include "compiler/lineage/summed_rows.h"
+#include "compiler/lineage/cells.h"
 
 namespace tercet {
 
 // Joins `plan`, whose first outputs are the `groups` of `rows`, with one row per group. Appends tests, of
-// which one holds if a sum or difference of `counts`, which are Cells::counts, rests on one value of `key` or
+// which one holds if a sum or difference of `cells.counts` can rest on one value of `key` or
 // on one entity.
 PlanPtr JoinEntityCounts(const PlanPtr& plan, const std::vector<ExpressionPtr>& groups,
                          const SummedRows& rows, const ExpressionPtr& key,
-                         const std::vector<AggregateCall>& counts, PlanAnalyzer& analyzer, ColumnId& next_id,
+                         const Cells& cells, PlanAnalyzer& analyzer, ColumnId& next_id,
                          std::vector<ExpressionPtr>& violations);
 
 }  // namespace tercet

@@ -13,7 +13,7 @@ namespace tercet {
 
 // The sums and differences of n values number (3^n - 1) / 2.
 inline constexpr size_t kMaxCombinedValueCount = 4;
-// The limit for the counts of an aggregate with a distinct count, whose differences are narrow integers.
+// The limit for the counts of an entity (distinct_counts.h), whose differences are narrow integers.
 inline constexpr size_t kMaxCountsWithDistinct = 5;
 
 // The total of one amount. Each combination of the results of `predicates` is a *cell* with a total of its
