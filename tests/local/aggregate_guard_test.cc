@@ -320,6 +320,19 @@ TEST(AggregateGuardTest, ASmallCellOfCountsIsHarmlessIfNoCombinationIsolatesIt) 
   });
 }
 
+// `currency` is `serial` % 3.
+TEST(AggregateGuardTest, NoCountsCancelASummedFlag) {
+  const std::string rows = " FROM loans WHERE serial IN (0, 3, 6, 9, 12, 15, 1, 4";
+  const std::string calls = "SELECT count(*), count_if(serial IN (1, 4, 7)), count_if(serial > 9), sum(currency)";
+  CheckAtOneOwnerAndOnShares({
+      {kReleased, calls + rows + ", 7)"},
+      {kWithheld, calls + rows + ", 7, 10)"},
+      {kReleased, calls + rows + ", 7, 10, 13)"},
+      // The two rows with the flag are in different cells.
+      {kReleased, "SELECT count(*), count_if(serial IN (0, 1, 3, 6)), sum(currency)" + rows + ")"},
+  });
+}
+
 TEST(AggregateGuardTest, OnlyExclusiveConditionsFormNoCell) {
   const std::string sum = "sum(amount) FILTER (serial IN ";
   CheckAtOneOwnerAndOnShares({{kReleased, "SELECT " + sum + "(1, 2, 3)), " + sum + "(4, 5, 6)) FROM loans"},

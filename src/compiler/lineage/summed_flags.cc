@@ -109,7 +109,10 @@ PlanPtr JoinFlagTests(const PlanPtr& plan, const std::vector<ExpressionPtr>& gro
       is_large.push_back(size.is_large);
       if (conjuncts.empty() || counts_summed_rows) conjuncts.push_back(has_cell(size.has_rows));
     }
-    conjuncts.push_back(Negate(has_cell(MakeConjunction(std::move(is_large)))));
+    conjuncts.push_back(Negate(has_cell(MakeConjunction(is_large))));
+    // If only 0 fits each cell, no count helps, and the cells of the sums decide.
+    is_large.erase(is_large.begin());
+    conjuncts.push_back(has_cell(Negate(MakeConjunction(std::move(is_large)))));
     is_cancellable.push_back(MakeConjunction(std::move(conjuncts)));
     has_single_remainder.push_back(
         MakeConjunction({is_cancellable.back(), has_cell(MakeDisjunction(std::move(is_small)))}));
