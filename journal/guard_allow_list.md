@@ -22,11 +22,13 @@ The claim is about a recipient that knows the query, its own and the public tabl
 - **Each output is a function of cell totals (3).** The conditions of all sums divide each sum, and those of all counts each count, with `x IS NOT NULL` for `count(x)` and `avg(x)`. Within a cell each of them has one result, so a call adds up a column or a count with one weight for all rows. Nothing is added to the column before the sum, so no rounding can give a row another weight, and
   a row adds nothing exactly if the column is 0 or NULL. Whatever follows the aggregate reads only these totals.
   Whether a sum is NULL depends on one more cell, the rows in which its argument is not.
-  A distinct count is a sum over customers instead. So is every other count, and the guard tests their sums and differences per customer.
-- **Each cell total has two customers, or none.** The guard tests the group, each cell, and in each cell the rows in which a summed column, or any sum or difference of them, is not 0. Beside a count, it also tests a flag against 1 and the ends of its domain, against the condition of each count, and the sums and differences of flags against 1 and -1. [Bug 862](bugs/bug_862_flag_beside_two_counts.md) is the gap that remains.
+  A distinct count is a sum over customers instead. So is every other count, and the guard tests their sums and differences per customer, or among more than 5 counts [the customers with one row](bugs/bug_869_distinct_count_among_many.md).
+- **Each cell total has two customers, or none.** The guard tests the group, each cell, and in each cell the rows in which a summed column, or any sum or difference of them, is not 0.
   Otherwise the whole answer is withheld. Exchanging part of an amount between those two customers changes no output beyond the last bits of a DOUBLE sum, so neither value follows.
 - **Counts may have a small cell that no combination isolates.** A linear combination of counts gives each cell a weight: a constant, plus a coefficient for each condition that holds. Two cells that differ in one condition cannot both have the weight 0 unless its coefficient is 0.
   If each condition that varies in the group has such a pair of cells with two customers each, every combination includes one of those, or weighs all rows alike.
+- **No counts cancel a flag.** Any combination of counts gives all rows of a cell one weight. It can reduce a sum or difference of few-valued columns to one customer only if that is constant in each cell but for this customer.
+  The guard requires a cell in which several customers differ from each small constant, or else that no cell has a single one ([bug 862](bugs/bug_862_flag_beside_two_counts.md)).
 - **The query cannot make the other rows' values known (2).** That needs a cell in which one row is admitted for one reason, such as its ID, and the others for their value. No conjunct reads two columns, none joins two ranges of a summed column, and a lookup cannot read it.
   Each test of a summed column, even in a count, divides that column's cells. A cell's values of it are therefore one interval; if that is a single point, they are all that constant of the query.
 - **A label is a value that two customers have (2).** It is a function of one column, so it cannot take one row's value by another column and be filled up by the others.

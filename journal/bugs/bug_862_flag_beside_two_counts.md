@@ -1,8 +1,10 @@
-# Bug 862 (open): a summed flag beside two conditional counts marks a single row
+# Bug 862: a summed flag beside two conditional counts marked a single row
 
 - **Found by** the model that fixed [bug 861](bug_861_several_summed_flags.md), while looking for the same mistake elsewhere.
-- **Symptom.** `count(*) - count_if(stage = 2) - count_if(stage = 3) - sum(is_stage1)` counts the only loan in none of these stages, under default terms.
-- **Cause.** The guard compares one flag with one count's condition, and several flags with a constant. It does not combine several conditions with a flag, several flags with a condition, or flags of a DOUBLE or fractional type.
-- **Attempt.** The fix of bug 861 covers the smaller combinations. One cell for each signed sum of 4 flags and 6 conditions would make tens of thousands; that was not built. Making `flag = 1` a condition of the counts was rejected in [bug 825](bug_825_summed_flag.md).
-- **Workaround.** Approve `count_if(flag = 1)` instead of `sum(flag)`, or declare the flag BOOLEAN.
-- **Test.** `guarded_declared_keys.flag_beside_two_counts_marks_single_row`, expected to fail.
+- **Symptom.** `count(*) - count_if(stage = 2) - count_if(stage = 3) - sum(is_stage1)` counted the only loan in none of these stages, under default terms. So did several flags beside a condition, DOUBLE and DECIMAL flags, and a flag under a `FILTER`.
+- **Cause.** The guard listed the combinations that leak: one flag with one condition, several flags with a constant.
+- **Fix.** One test replaces both lists, and withholds unless it finds evidence (`lineage/summed_flags.h`). It groups the rows by the conditions. Each sum or difference of flags needs a cell in which several customers differ from each constant, or no cell with just one.
+- **Rejected.** A cell per signed sum of 4 flags and 6 conditions: tens of thousands. Making such queries detail: every average of a column with few values is a flag beside a count, and in a table of 256 rows every column is one. Testing against any constant: each group of two rows has a single deviating row.
+- **What remains.** Larger undeclared constants, weights other than 1 between flags, and a flag that is set once per customer beside a distinct count are knowledge of the recipient, which [the claim](../guard_allow_list.md#what-the-claim-leaves-out) leaves out.
+- **Cost.** No query becomes detail. With conditions, one more grouping. A harmless answer is withheld if a flag is nearly constant and its deviating rows are alone in their cells, unless it is nearly always 0. On 900 rows and a loaded machine, reports with one or two flags took 0.8 to 1.8 times as long, and those with three or four 1.3 to 3.7 times, since fractional columns now count.
+- **Tests.** `guarded_declared_keys.flag_beside_two_counts_marks_single_row` and `.any_flags_beside_any_counts_mark_single_row`, `AggregateGuardTest.NoCountsCancelASummedFlag`.
