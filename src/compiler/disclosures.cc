@@ -128,10 +128,10 @@ std::vector<std::string> ListDisclosures(const Federation& federation, const Que
           rule.min_count, name, table.columns[rule.column].name, rule.max_percent));
     }
     if (IsShownByAnnotation(table, columns, recipient)) {
-      disclosures.push_back(
-          fmt::format("The query reads only columns of {} that are visible to {}. Even without --allow-detail, "
-                      "its answer can show how many rows each value has, and which values share a row.",
-                      name, recipient));
+      disclosures.push_back(fmt::format(
+          "The query reads only columns of {} that are visible to {}. Even without --allow-detail, "
+          "its answer can show how many rows each value has, and which values share a row.",
+          name, recipient));
     }
     std::map<std::string, std::vector<std::string>> columns_by_viewer;
     for (const size_t column : columns) {

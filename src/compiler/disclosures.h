@@ -27,8 +27,8 @@ struct QueryExposure {
 QueryExposure DescribeExposure(const Federation& federation, const Query& query, const std::string& recipient,
                                const ScannedColumns& read_columns = {});
 
-// One sentence for each column whose NULLs can make a disclosure rule remove a row, because the query counts or
-// averages it beside another count. `unruled_root` is the plan before ApplyDisclosureRules.
+// One sentence for each column whose NULLs can make a disclosure rule remove a row, because the query counts
+// or averages it beside another count. `unruled_root` is the plan before ApplyDisclosureRules.
 std::vector<std::string> DescribeRemovalByNulls(const Federation& federation, const PlanPtr& unruled_root);
 
 // The disclosure of a query that reads a hidden column. `detail` is as in QueryPlan.

@@ -292,13 +292,12 @@ TEST(AggregateGuardTest, NoDistinctCountAmongManyCountsMarksACustomer) {
       "SELECT count(DISTINCT customer), count(*), count_if(serial IN (3, 4)), count_if(serial IN (5, 6)), "
       "count_if(serial IN (7, 8)), ";
   const std::string harmless = counts + "count_if(serial IN (9, 10)) FROM loans WHERE serial <= ";
-  const Cases cases = {
-      {kReleased, harmless + "19"},
-      {kWithheld, harmless + "20"},
-      {kReleased, harmless + "22"},
-      // The last count cancels the repeated rows of all customers but one.
-      {kWithheld, counts + "count_if(serial IN (20, 21)) FROM loans WHERE serial <= 22"},
-      {kDetail, counts + "count(DISTINCT customer) FILTER (serial < 9) FROM loans"}};
+  const Cases cases = {{kReleased, harmless + "19"},
+                       {kWithheld, harmless + "20"},
+                       {kReleased, harmless + "22"},
+                       // The last count cancels the repeated rows of all customers but one.
+                       {kWithheld, counts + "count_if(serial IN (20, 21)) FROM loans WHERE serial <= 22"},
+                       {kDetail, counts + "count(DISTINCT customer) FILTER (serial < 9) FROM loans"}};
   CheckAtOneOwnerAndOnShares(cases);
   CheckCases({"b"}, "owners = ['b']\n", {{kReleased, harmless + "59"}}, /*was_accepted=*/true);
 }
@@ -323,7 +322,8 @@ TEST(AggregateGuardTest, ASmallCellOfCountsIsHarmlessIfNoCombinationIsolatesIt) 
 // `currency` is `serial` % 3.
 TEST(AggregateGuardTest, NoCountsCancelASummedFlag) {
   const std::string rows = " FROM loans WHERE serial IN (0, 3, 6, 9, 12, 15, 1, 4";
-  const std::string calls = "SELECT count(*), count_if(serial IN (1, 4, 7)), count_if(serial > 9), sum(currency)";
+  const std::string calls =
+      "SELECT count(*), count_if(serial IN (1, 4, 7)), count_if(serial > 9), sum(currency)";
   CheckAtOneOwnerAndOnShares({
       {kReleased, calls + rows + ", 7)"},
       {kWithheld, calls + rows + ", 7, 10)"},

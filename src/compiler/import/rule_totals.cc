@@ -117,7 +117,8 @@ class TermCollector {
   std::set<ExpressionPtr> visited_;  // definitions share their operands
 };
 
-// The terms of `summand` that have no terms themselves. An inner aggregate or a union passes on only its result.
+// The terms of `summand` that have no terms themselves. An inner aggregate or a union passes on only its
+// result.
 std::vector<Summand> ListInnerTerms(const ExposedRows& rows, const Summand& summand) {
   TermCollector collector(rows, summand);
   if (collector.has_known_term && !collector.terms.empty()) {
@@ -128,7 +129,8 @@ std::vector<Summand> ListInnerTerms(const ExposedRows& rows, const Summand& summ
   collector.terms.push_back(summand);
   std::erase_if(collector.terms, [&](const Summand& term) {
     return !term.value || !IsNumberType(term.value->type) ||
-           !Intersects(GetColumns(term.value), rows.derived_columns) || !TermCollector(rows, term).terms.empty();
+           !Intersects(GetColumns(term.value), rows.derived_columns) ||
+           !TermCollector(rows, term).terms.empty();
   });
   return collector.terms;
 }
@@ -149,8 +151,9 @@ class TermCarrier {
       : rows_(rows), scan_(scan), source_(ExposeOperands(rows, scan).source), next_id_(next_id) {
     if (source_ == scan) return;
     input_index_ = static_cast<size_t>(std::ranges::distance(
-        source_->inputs.begin(),
-        std::ranges::find_if(source_->inputs, [&](const PlanPtr& input) { return ContainsNode(input, scan); })));
+        source_->inputs.begin(), std::ranges::find_if(source_->inputs, [&](const PlanPtr& input) {
+          return ContainsNode(input, scan);
+        })));
     inner_rows_ = ExposeOperands(source_->inputs[input_index_], scan);
     inner_ = std::make_unique<TermCarrier>(source_->inputs[input_index_], scan, next_id);
     if (const auto* aggregate = source_->GetIf<Aggregate>()) aggregate_ = *aggregate;
@@ -209,7 +212,8 @@ class TermCarrier {
     std::vector<AggregateCall>& calls = aggregate_->calls;
     const auto equal_call = std::ranges::find_if(calls, [&](const AggregateCall& other) {
       return other.function == call.function && other.is_distinct == call.is_distinct &&
-             (other.filter && call.filter ? AreEqual(other.filter, call.filter) : other.filter == call.filter) &&
+             (other.filter && call.filter ? AreEqual(other.filter, call.filter)
+                                          : other.filter == call.filter) &&
              std::ranges::equal(other.arguments, call.arguments, AreEqual);
     });
     const size_t index = aggregate_->groups.size() + static_cast<size_t>(equal_call - calls.begin());
@@ -284,7 +288,8 @@ std::optional<Division> FindCountDivision(const Aggregate& aggregate, const Expo
   return ListDivisions(counts).front();
 }
 
-void AppendTermSums(const std::vector<Summand>& terms, bool has_known_term, std::vector<AggregateCall>& sums) {
+void AppendTermSums(const std::vector<Summand>& terms, bool has_known_term,
+                    std::vector<AggregateCall>& sums) {
   for (const Division& division : ListDivisions(terms)) {
     if (division.value_count > 1 && !has_known_term) continue;
     sums.push_back({.function = kSum,

@@ -239,12 +239,12 @@ class GuardRewriter {
     if (is_lone_count) conditions.push_back(counter.CompareCount(Function::kGreater, MakeBoolean(true), 1));
     PlanPtr counted = counter.BuildNode();
     for (const ExpressionPtr& key : cells.distinct_keys)
-      counted = JoinEntityCounts(counted, aggregate.groups, rows, key, cells, analyzer_, next_id_,
-                                 violations);
+      counted =
+          JoinEntityCounts(counted, aggregate.groups, rows, key, cells, analyzer_, next_id_, violations);
     for (const HiddenSource& source : rows.sources) {
       if (cells.flags.HasPredicates())
-        counted =
-            JoinFlagTests(counted, aggregate.groups, rows, source, cells.flags, analyzer_, next_id_, violations);
+        counted = JoinFlagTests(counted, aggregate.groups, rows, source, cells.flags, analyzer_, next_id_,
+                                violations);
     }
     return counted;
   }

@@ -91,8 +91,8 @@ void CellCounter::AppendViolations(ExpressionPtr cell, const HiddenSource& sourc
 // Two large cells that differ only in one condition get different weights from any combination of the counts
 // in which that condition matters. If each condition has such a pair, or one result in all rows, a
 // combination therefore counts a large cell or gives all rows one weight, however small the other cells are.
-ExpressionPtr CellCounter::TestCountCells(const std::vector<ExpressionPtr>& cells,
-                                          const HiddenSource& source, const ExpressionPtr& is_witness) {
+ExpressionPtr CellCounter::TestCountCells(const std::vector<ExpressionPtr>& cells, const HiddenSource& source,
+                                          const ExpressionPtr& is_witness) {
   std::vector<ExpressionPtr> has_rows(cells.size(), MakeBoolean(false));
   std::vector<ExpressionPtr> is_small = has_rows;
   std::vector<ExpressionPtr> is_large = has_rows;
@@ -100,7 +100,8 @@ ExpressionPtr CellCounter::TestCountCells(const std::vector<ExpressionPtr>& cell
     if (IsConstant(cells[index], 0)) continue;
     const CellSize size = MeasureCell(cells[index], source);
     has_rows[index] = size.has_rows;
-    is_large[index] = (is_witness ? MeasureCell(AddConjunct(cells[index], is_witness), source) : size).is_large;
+    is_large[index] =
+        (is_witness ? MeasureCell(AddConjunct(cells[index], is_witness), source) : size).is_large;
     is_small[index] = AddConjunct(size.has_rows, MakePredicate(kNot, {is_large[index]}));
   }
   std::vector<ExpressionPtr> lacks_pair;  // by condition

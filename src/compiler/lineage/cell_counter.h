@@ -32,7 +32,8 @@ class CellCounter {
   void AppendViolations(ExpressionPtr cell, const HiddenSource& source, bool needs_three_rows,
                         std::vector<ExpressionPtr>& violations);
   // Holds if the counts that `cells` divide, which are Cells::count_cells, can be combined so that they show
-  // one row or entity of `source`. Unless `is_witness` is null, only the rows that satisfy it make a cell large.
+  // one row or entity of `source`. Unless `is_witness` is null, only the rows that satisfy it make a cell
+  // large.
   ExpressionPtr TestCountCells(const std::vector<ExpressionPtr>& cells, const HiddenSource& source,
                                const ExpressionPtr& is_witness = nullptr);
   // Compares the number of rows in `cell` with `row_count`.

@@ -131,8 +131,9 @@ PlanPtr JoinEntityCounts(const PlanPtr& plan, const std::vector<ExpressionPtr>& 
   for (const HiddenSource& source : rows.sources)
     sources.push_back(entity_rows.AddSource(source, rows.plan, analyzer));
   const CellCounter counter =
-      cells.has_many_counts ? TestRepeatedRows(entity_rows, sources, cells, rows.plan, analyzer, violations)
-                            : TestSignedSums(entity_rows, sources, cells.counts, rows.plan, analyzer, violations);
+      cells.has_many_counts
+          ? TestRepeatedRows(entity_rows, sources, cells, rows.plan, analyzer, violations)
+          : TestSignedSums(entity_rows, sources, cells.counts, rows.plan, analyzer, violations);
   return counter.JoinByGroups(plan);
 }
 

@@ -22,8 +22,7 @@ namespace tercet {
 // which one holds if a sum or difference of `cells.counts` can rest on one value of `key` or
 // on one entity.
 PlanPtr JoinEntityCounts(const PlanPtr& plan, const std::vector<ExpressionPtr>& groups,
-                         const SummedRows& rows, const ExpressionPtr& key,
-                         const Cells& cells, PlanAnalyzer& analyzer, ColumnId& next_id,
-                         std::vector<ExpressionPtr>& violations);
+                         const SummedRows& rows, const ExpressionPtr& key, const Cells& cells,
+                         PlanAnalyzer& analyzer, ColumnId& next_id, std::vector<ExpressionPtr>& violations);
 
 }  // namespace tercet

@@ -46,7 +46,8 @@ void AppendDisjunctCells(const ExpressionPtr& disjunction, std::vector<Expressio
 
 }  // namespace
 
-Cells ListEarlierCells(Aggregate aggregate, const SummedRows& rows, const Catalog& catalog, ColumnId& next_id) {
+Cells ListEarlierCells(Aggregate aggregate, const SummedRows& rows, const Catalog& catalog,
+                       ColumnId& next_id) {
   Cells cells{{MakeBoolean(true)}};
   std::vector<AggregateCall> counts;
   for (AggregateCall& call : aggregate.calls) {

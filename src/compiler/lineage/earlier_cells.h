@@ -10,6 +10,7 @@
 namespace tercet {
 
 // `rows` is the input of `aggregate`. Throws DetailError if no count can protect the rows.
-Cells ListEarlierCells(Aggregate aggregate, const SummedRows& rows, const Catalog& catalog, ColumnId& next_id);
+Cells ListEarlierCells(Aggregate aggregate, const SummedRows& rows, const Catalog& catalog,
+                       ColumnId& next_id);
 
 }  // namespace tercet

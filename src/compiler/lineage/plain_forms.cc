@@ -236,7 +236,8 @@ bool PlainFormChecker::IsFlag(ColumnId column, const ValueBounds& bounds) const 
 
 std::vector<ExpressionPtr> PlainFormChecker::ListDeclaredExtremes(const ExpressionPtr& column,
                                                                   const ValueBounds& bounds) const {
-  const bool has_range = GetTable(column->column).columns[origins_.at(column->column).column].range.has_value();
+  const bool has_range =
+      GetTable(column->column).columns[origins_.at(column->column).column].range.has_value();
   if (!IsExactType(column->type) || !(bounds.domain || has_range)) return {};
   std::vector<ExpressionPtr> constants;
   for (const BigInt& value : {bounds.range.minimum, bounds.range.maximum}) {

@@ -39,7 +39,8 @@ class PlainFormChecker {
   // Whether `column`, a summed one, has few values.
   bool IsFlag(ColumnId column, const ValueBounds& bounds) const;
   // The ends of the declared domain or range of `column`, other than 0.
-  std::vector<ExpressionPtr> ListDeclaredExtremes(const ExpressionPtr& column, const ValueBounds& bounds) const;
+  std::vector<ExpressionPtr> ListDeclaredExtremes(const ExpressionPtr& column,
+                                                  const ValueBounds& bounds) const;
 
   // The columns that the checked forms use as they would a customer's ID, whether or not it is one.
   const ColumnSet& GetUndeclaredKeys() const { return undeclared_keys_; }

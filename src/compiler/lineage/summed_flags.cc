@@ -14,7 +14,8 @@ using enum Function;
 ExpressionPtr Negate(const ExpressionPtr& test) { return MakePredicate(kNot, {test}); }
 
 void AppendPredicate(const ExpressionPtr& condition, std::vector<ExpressionPtr>& predicates) {
-  if (!IsConstant(condition)) FindOrAppend(predicates, MakePredicate(kCoalesce, {condition, MakeBoolean(false)}));
+  if (!IsConstant(condition))
+    FindOrAppend(predicates, MakePredicate(kCoalesce, {condition, MakeBoolean(false)}));
 }
 
 // The rows in which the amount of `sum` is not `constant`. NULL counts as 0.
@@ -23,8 +24,8 @@ ExpressionPtr MakeDeviation(const Division& sum, const ExpressionPtr& constant) 
   if (IsExactType(sum.amount->type) || sum.value_count == 1)
     return MakePredicate(kIsDistinctFrom, {sum.amount, constant});
   const ExpressionPtr distance = MakeFunction(kSubtract, {sum.amount, constant}, kDoubleType);
-  return MakePredicate(kGreater,
-                       {MakeFunction(kAbs, {distance}, kDoubleType), MakeConstant(kRoundingError, kDoubleType)});
+  return MakePredicate(
+      kGreater, {MakeFunction(kAbs, {distance}, kDoubleType), MakeConstant(kRoundingError, kDoubleType)});
 }
 
 // Appends the number `value` to `constants`, unless `bounds` exclude it.

@@ -1,5 +1,6 @@
 // A *flag* is a summed column with few values. Counts give all rows of a cell one weight, so a sum or
-// difference of flags that is constant in each cell, but for one entity, can be cancelled down to that entity:
+// difference of flags that is constant in each cell, but for one entity, can be cancelled down to that
+// entity:
 //
 //   count(*) - count_if(stage = 2) - count_if(stage = 3) - sum(is_stage1)
 //

@@ -476,8 +476,7 @@ json CompareBoundPlans(const json& request) {
   PublicDatabase database(Catalog{ParsePolicyDocument(request.at("policy").get<PolicyDocument>())});
   const auto bind_text = [&](const char* key) { return BindText(database, request.at(key)); };
   if (request.contains("rounding_template")) {
-    return FindRoundedArgument(database,
-                               request.at("rounding_template").get<QueryTemplate>(),
+    return FindRoundedArgument(database, request.at("rounding_template").get<QueryTemplate>(),
                                request.at("arguments"));
   }
   if (request.contains("template")) {

@@ -96,7 +96,8 @@ void AddRoundingWarning(const Federation& federation, const QueryTemplate& query
   try {
     CheckArgumentDigits(federation, query_template, arguments);
   } catch (const UserError& error) {
-    disclosures.push_back(fmt::format("A run with {} is refused: {}.", FormatArguments(arguments), error.what()));
+    disclosures.push_back(
+        fmt::format("A run with {} is refused: {}.", FormatArguments(arguments), error.what()));
   }
 }
 

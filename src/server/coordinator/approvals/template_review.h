@@ -13,7 +13,8 @@
 namespace tercet {
 
 // Adds to `disclosures`, which hold for the example arguments, those of a sample of the other permitted ones.
-// Says so if the sample omits some, or if a run refuses to round one. Compiles in child processes, and throws EnvironmentError if that fails.
+// Says so if the sample omits some, or if a run refuses to round one. Compiles in child processes, and throws
+// EnvironmentError if that fails.
 void AddArgumentDisclosures(const Catalog& catalog, const QueryTemplate& query_template,
                             CompileOptions options, const std::stop_token& stop_token,
                             std::vector<std::string>& disclosures);

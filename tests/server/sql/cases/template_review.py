@@ -52,11 +52,13 @@ def case_warning_of_rounded_argument(federation: Federation) -> None:
         report = check_success(federation.run_command("approve", query_file, organization="b"), "`approve`")
         result = federation.run_query(query_file, "--param=factor=0.8")
         outcomes = ["would be rounded" in report.stdout, result.exit_code != 0]
-        check_condition(outcomes == [is_refused] * 2, f"a warning and a refusal: {is_refused}", (report, result))
+        check_condition(
+            outcomes == [is_refused] * 2, f"a warning and a refusal: {is_refused}", (report, result)
+        )
 
 
 def case_answer_of_visible_columns_is_described(federation: Federation) -> None:
-    """`approve` says that the guard does not protect a table of which the query reads only visible columns."""
+    """`approve` says what a query can show if it reads only visible columns."""
     start_loans(federation, 'visible_to.customer_id = ["a"]\n')
     for call, is_unguarded in (("count(*)", True), ("sum(amount)", False)):
         query_file = federation.write_query(f"SELECT customer_id, {call} FROM loans GROUP BY 1")
