@@ -198,15 +198,28 @@ class HeaderReader {
     if (records.empty() || records[0].fields.size() <= layout_.field_count ||
         !IsBlankField(records[0].fields.back()))
       return;
-    // A declared escape of quotes implies that the exporter quotes such values.
-    if (format_.escape != "\"" && MayHaveSplitValue(records[0])) {
-      throw CsvError(
-          line_number_ + CountLineBreaks({text_.begin(), records[0].text.begin()}),
-          fmt::format(" has {} fields, but the header has {}; quote each value that contains the separator",
-                      records[0].fields.size(), layout_.field_count),
-          {{"each row ends with a separator", {{"trailing-separator", "true"}}}});
+    const auto fail_record = [&](std::string_view subject, std::string_view remedy) {
+      throw CsvError(line_number_ + CountLineBreaks({text_.begin(), records[0].text.begin()}),
+                     fmt::format(" has {} fields, but {} has {}; {}", records[0].fields.size(), subject,
+                                 layout_.field_count, remedy),
+                     {{"each row ends with a separator", {{"trailing-separator", "true"}}}});
+    };
+    if (HasOmittedInnerColumn()) {
+      fail_record("the table without the columns of the directories COLUMN=VALUE",
+                  "if the file has those too, add a header or rename the directories");
     }
+    // A declared escape of quotes implies that the exporter quotes such values.
+    if (format_.escape != "\"" && MayHaveSplitValue(records[0]))
+      fail_record("the header", "quote each value that contains the separator");
     layout_.surplus_field_count = records[0].fields.size() - layout_.field_count;
+  }
+
+  // Whether AssumeSchemaOrder has omitted a column before another one. A file that has it would be read
+  // shifted.
+  bool HasOmittedInnerColumn() const {
+    return format_.has_no_header && std::ranges::any_of(layout_.column_fields, [](const auto& entry) {
+             return entry.first != entry.second;
+           });
   }
 
   // Whether `record` may be a row once some adjacent fields are joined.

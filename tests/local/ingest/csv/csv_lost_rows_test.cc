@@ -97,6 +97,19 @@ TEST(CsvLostRowsTest, StoresQuotedListsAndSpreadsheetCells) {
   EXPECT_EQ(ReadCsv(columns, content + "2,\"a\nb\",7\n"), "1|Paid 1,200 on Monday\nDear Sir,|5\n2|a\nb|7\n");
 }
 
+TEST(CsvLostRowsTest, RefusesAHeaderlessFileThatMayHaveThePartitionColumn) {
+  const std::string columns = "id INTEGER, day DATE, currency VARCHAR, reason VARCHAR";
+  const std::string path = "day=2027-01-08/t.csv";
+  CsvFormat format{.escape = "\"", .has_no_header = true};
+  for (const std::string row : {"17,2027-01-08,EUR,\n", "17,08JAN27,,\n"})
+    EXPECT_THAT(ReadCsv(columns, row, format, path), HasSubstr("state --trailing-separator")) << row;
+  EXPECT_EQ(ReadCsv(columns, "17,EUR,late\n", format, path), "17|2027-01-08|EUR|late\n");
+  EXPECT_EQ(ReadCsv("id INTEGER, currency VARCHAR, day DATE", "17,EUR,\n", format, path),
+            "17|EUR|2027-01-08\n");
+  format.has_trailing_separator = true;
+  EXPECT_EQ(ReadCsv(columns, "17,EUR,late,\n", format, path), "17|2027-01-08|EUR|late\n");
+}
+
 TEST(CsvLostRowsTest, RefusesAnEarlierExportOfAnyLength) {
   for (const std::string first_export :
        {"Kunde;Betrag\nAlder;1,5\n", "Kunde,Ort\nAlder,York\n", "Kunde|Betrag\nAlder|\n",
