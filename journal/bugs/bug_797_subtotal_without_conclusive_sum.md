@@ -6,7 +6,8 @@
 - **Fix.** Ignored fields that have only numbers are searched for the sum of all other rows. `GroupTracker` allows for rounding. Cancellation excuses a match only if another row has that amount, with either sign, or if the amount is small.
 - **Failed attempts.** `GROUP Average` as a label refused names such as `30-Day SOFR Average`, and subtotals in ignored fields refused journals with an unsigned amount ([bug 856](bug_856_ordinary_csv_refused.md)). Both are undone.
 - **No fix for small sums.** `Alton,3`, `Bath,4`, `York,2`, `North,9` is also the export of four towns, byte for byte, and `StoresRowsThatOnlyResembleATotal` requires such rows to be stored. A reader sees only the bytes, the schema and the declaration, so it stores both files or refuses both. Refusing every number that is the sum of its neighbours refuses most columns of small integers ([bug 661](bug_661_footer_like_row.md)).
-- **Not tried.** Unlabelled subtotals are followed only in the first 2 MB, unless one is the sum of all rows above; those of signed amounts only among the first 512 numbers; and means above the last 8 rows are not compared with the mean of their group.
+- **Failed attempt for signed amounts.** Their subtotals are recognized only among the first 512 numbers. Without that limit, all 60 generated files with groups of 1,000 rows were refused, but so were 19 instead of 1 of 60 ledgers in which one entry in 2,000 has a posting equal to the sum of those before it. The limit stays. Telling them apart needs a further sign, such as a running sum that has been zero.
+- **Not tried.** Unlabelled subtotals are followed only in the first 2 MB, unless one is the sum of all rows above: later parts are parsed in parallel, without the sums above them, so they would have to keep their numbers for a sequential pass. Means above the last 8 rows are not compared with the mean of their group, which would be a further sign.
 - **Workaround.** Export without subtotals, or declare a `--control-total` or `--control-count` of the data rows.
 - **Test.** In `CsvTotalsTest`: `RefusesAnUnlabelledSubtotalOfSignedAmounts`, `RefusesARoundedSubtotalAboveItsGroupOrAfterASmallOne`, `RefusesAGrandTotalInAFieldThatTheTableLacks`. `subtotal_of_few_small_numbers`, `mean_between_groups` and `subtotal_in_ignored_column` of `undetected_totals_and_lost_rows` are expected to fail.
 - **Cost.** `tercet reference` on 2 million rows with four ignored fields of numbers took 3.07, 2.39 and 2.58 s of CPU time, against 2.29, 1.78 and 1.87 s.

@@ -205,7 +205,9 @@ class TotalFinder {
       evidence.odds =
           std::min(evidence.odds, static_cast<double>(numbers.size()) / static_cast<double>(repeat_count));
     // Postings that cancel leave the amount of one of them, which a subtotal of signed amounts is not.
+    const auto exact_sum = static_cast<__int128>(group.sum.value);
     if (count == 1 && std::ranges::count(numbers, -number) == 0 &&
+        (exact_sum == number || std::ranges::count(numbers, exact_sum) == 0) &&
         evidence.odds >= 1000 * static_cast<double>(evidence.summand_count))
       evidence.has_cancellation = false;
     return evidence;

@@ -142,6 +142,15 @@ TEST(CsvTotalsTest, RefusesAnUnlabelledSubtotalOfSignedAmounts) {
   ExpectRefusedTotal("", total, north.rows + Group("South", 15, true).rows);
 }
 
+TEST(CsvTotalsTest, StoresAPostingThatIsSplitIntoHalvesOfAnOddAmount) {
+  std::string rows;
+  for (const int64_t cents : {1'203'417, -1'203'417, 771'903, -771'903, 4'567'891, 4'567'892, -9'135'783})
+    rows += FormatTotal("North,Entry", cents);
+  EXPECT_THAT(ReadCsv(kColumns, kHeader + rows + Group("South", 15, true).rows), HasRowCount(22));
+  const Group north("North", 12, true);
+  ExpectRefusedTotal(north.rows, FormatTotal("North,Nord", north.cents + 1), Group("South", 15, true).rows);
+}
+
 TEST(CsvTotalsTest, RefusesARoundedSubtotalAboveItsGroupOrAfterASmallOne) {
   const Group north("North", 12);
   const std::string total = FormatTotal("North,Nord", north.cents - 1);
