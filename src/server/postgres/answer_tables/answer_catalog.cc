@@ -10,12 +10,11 @@
 namespace tercet::postgres {
 namespace {
 
-// Exceeds the rows of a table, and the bytes of a string, that one query can load.
-constexpr uint64_t kSizeBound = uint64_t{1} << 31;
 constexpr const char* kOwner = "recipient";
 // A report has the name of a file, which cannot contain a slash.
 constexpr std::string_view kResultPrefix = "recursion/";
 constexpr std::string_view kWorkingTablePrefix = "working/";
+constexpr std::string_view kMaterializedPrefix = "materialized/";
 
 Scan MakeFullScan(std::string table, size_t column_count) {
   Scan scan{std::move(table), std::vector<size_t>(column_count)};
@@ -36,10 +35,10 @@ std::string FormatOrdinalTableName(const std::string& report_name) {
 void AnswerCatalog::AddTable(const std::string& name, const RowSet& columns) {
   catalog_.federation.organizations[kOwner];
   TableDefinition& table = catalog_.federation.tables[name] = {.name = name, .owners = {kOwner}};
-  Manifest& manifest = catalog_.manifests[name][kOwner] = {.row_bound = kSizeBound};
+  Manifest& manifest = catalog_.manifests[name][kOwner] = {.row_bound = kAnswerSizeBound};
   for (size_t index = 0; index < columns.column_names.size(); ++index) {
     table.columns.push_back({columns.column_names[index], columns.column_types[index]});
-    manifest.columns.push_back({.max_length = kSizeBound});
+    manifest.columns.push_back({.max_length = kAnswerSizeBound});
   }
   table.unique_keys = {{table.columns.size() - 1}};
 }
@@ -67,6 +66,12 @@ PlanPtr AnswerCatalog::AddRecursiveCte(importer::PlanBuilder& builder, const imp
   return builder.AddLeaf(MakeFullScan(table, columns.column_types.size()), columns.column_types);
 }
 
+PlanPtr AnswerCatalog::MaterializePlan(const PlanPtr& plan, DuckDbConnection& connection) {
+  const std::string table = fmt::format("{}{}", kMaterializedPrefix, materialized_table_count_++);
+  connection.Execute(fmt::format("CREATE TABLE {} AS FROM ({})", QuoteIdentifier(table), PrintStatement(plan)));
+  return MakeNode(MakeFullScan(table, plan->columns.size()), {}, plan->columns);
+}
+
 std::string AnswerCatalog::PrintStatement(const PlanPtr& plan, const PlanMapper& rewrite) const {
   return PrintPlan(rewrite(plan), {.get_table_source = [&](const std::string& table) {
                      return PrintTableSource(table, rewrite);
@@ -74,7 +79,7 @@ std::string AnswerCatalog::PrintStatement(const PlanPtr& plan, const PlanMapper&
 }
 
 std::string AnswerCatalog::PrintTableSource(const std::string& table, const PlanMapper& rewrite) const {
-  if (table.starts_with(kWorkingTablePrefix)) return QuoteIdentifier(table);
+  if (table.starts_with(kWorkingTablePrefix) || table.starts_with(kMaterializedPrefix)) return QuoteIdentifier(table);
   if (!table.starts_with(kResultPrefix)) return FormatOrdinalTableName(table);
   const importer::RecursiveCte& cte = recursive_ctes_.at(table);
   return fmt::format(

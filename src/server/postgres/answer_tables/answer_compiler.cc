@@ -3,16 +3,17 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "compiler/import/importer.h"
 #include "compiler/import/statement_check.h"
+#include "compiler/passes/aggregation/aggregate_algebra.h"
 #include "compiler/passes/normalize/unify_repeated_subplans.h"
 #include "compiler/passes/numeric/double_sums.h"
 #include "plan/canonical_plan.h"
-#include "server/postgres/answer_tables/answer_catalog.h"
+#include "plan/ordered_call.h"
 #include "server/postgres/answer_tables/answer_table.h"
 #include "server/postgres/answer_tables/direct_evaluation.h"
-#include "server/postgres/answer_tables/join_conditions.h"
 #include "server/postgres/error.h"
 #include "server/sql/sql_tokens.h"
 
@@ -51,6 +52,27 @@ std::string FormatOrderedViews(const AnswerSchema& ordinal_schema) {
   return sql;
 }
 
+// For each call with a FILTER, DuckDB allocates a vector for each argument of all calls. The importer adds such
+// calls for exact sums, moments, any_value, arg_min and arg_max.
+PlanPtr MoveFiltersIntoArguments(const PlanPtr& plan) {
+  if (plan->GetIf<Aggregate>() == nullptr) return plan;
+  Aggregate aggregate = *plan->GetIf<Aggregate>();
+  for (AggregateCall& call : aggregate.calls) {
+    if (!call.filter) continue;
+    if (call.function == Function::kFirst) {
+      std::vector<SortKey> order = DetachOrder(call);
+      order.insert(order.begin(), {call.filter, /*is_descending=*/true});
+      call = AttachOrder(call, order);
+    } else if (call.arguments.size() > 1 || (!IsCount(call) && call.function != Function::kSum)) {
+      continue;
+    }
+    if (call.arguments.empty()) call = {Function::kCount, {MakeBoolean(true)}, false, call.filter};
+    ExpressionPtr& value = call.arguments.front();
+    value = ApplyFilter(value, std::exchange(call.filter, nullptr));
+  }
+  return RebuildNode(plan, std::move(aggregate), plan->inputs);
+}
+
 // The passes of OptimizeQuery that define results. The others divide a plan among organizations.
 PlanPtr ApplyDefiningPasses(const PlanPtr& imported, PlanAnalyzer& analyzer) {
   Decisions decisions;
@@ -58,7 +80,7 @@ PlanPtr ApplyDefiningPasses(const PlanPtr& imported, PlanAnalyzer& analyzer) {
   PlanPtr plan = CopyWithFreshIds(imported, context.next_column_id);
   for (const auto pass : {UnifyRepeatedSubplans, ExpandAllDoubleSums})
     plan = PruneColumns(MakeProjection(pass(plan, context), plan->columns, {}), GetColumnIds(plan->columns));
-  return plan;
+  return TransformBottomUp(plan, MoveFiltersIntoArguments);
 }
 
 template <typename Function>
@@ -87,15 +109,11 @@ CompiledAnswerQuery ImportAnswerQuery(PublicDatabase& database, const AnswerSche
       }};
   const PlanPtr plan = ReportRefusalAsUnsupported(
       [&] { return apply_passes(ImportUnruledQuery(database, catalog.GetCatalog(), bound, options).root); });
-  CompiledAnswerQuery compiled{.columns = {bound.column_names, bound.column_types},
-                               .sql = catalog.PrintStatement(plan, MoveComparisonsIntoJoins),
-                               .guarded_sql = catalog.PrintStatement(plan, std::identity())};
-  if (compiled.guarded_sql == compiled.sql) compiled.guarded_sql.clear();
-  return compiled;
+  return {{bound.column_names, bound.column_types}, plan, std::move(catalog)};
 }
 
 CompiledAnswerQuery MakeDirectQuery(PublicDatabase& database, const std::string& sql) {
-  CompiledAnswerQuery compiled{.sql = fmt::format("FROM query({})", QuoteString(sql)), .is_direct = true};
+  CompiledAnswerQuery compiled;
   for (auto& [name, type_name] : database.DescribeColumns(sql)) {
     compiled.columns.column_names.push_back(std::move(name));
     compiled.columns.column_types.push_back(ParseType(type_name));

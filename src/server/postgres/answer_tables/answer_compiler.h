@@ -9,6 +9,7 @@
 
 #include "common/sql_type.h"
 #include "server/api/released_report.h"
+#include "server/postgres/answer_tables/answer_catalog.h"
 
 namespace tercet::postgres {
 
@@ -16,11 +17,9 @@ namespace tercet::postgres {
 using AnswerSchema = std::map<std::string, RowSet>;
 
 struct CompiledAnswerQuery {
-  RowSet columns;   // of the result
-  std::string sql;  // reads the tables of CreateAnswerTable
-  // If not empty, replaces `sql` after an error in the data (join_conditions.h).
-  std::string guarded_sql;
-  bool is_direct = false;  // `sql` has the user's text (direct_evaluation.h)
+  RowSet columns;  // of the result
+  PlanPtr plan;  // null if DuckDB evaluates the user's text (direct_evaluation.h)
+  AnswerCatalog catalog;  // of `plan`
 };
 
 AnswerSchema MakeAnswerSchema(const std::vector<ReleasedReport>& reports);

@@ -9,6 +9,7 @@
 #include "server/api/api_json.h"
 #include "server/postgres/answer_tables/answer_compiler.h"
 #include "server/postgres/answer_tables/answer_syntax.h"
+#include "server/postgres/answer_tables/limited_joins.h"
 #include "server/postgres/error.h"
 #include "server/sql/sql_tokens.h"
 
@@ -59,15 +60,21 @@ DuckDbConnection CreateDatabase(int64_t unix_time, bool uses_top_n = true) {
   return connection;
 }
 
-RowSet EvaluateQuery(DuckDbConnection& connection, const CompiledAnswerQuery& compiled, size_t row_limit) {
+RowSet EvaluateQuery(DuckDbConnection& connection, const std::string& user_sql, CompiledAnswerQuery& compiled, size_t row_limit) {
   const auto query_rows = [&](const std::string& sql) {
     return connection.QueryRows(fmt::format("FROM ({}) LIMIT {}", sql, row_limit));
   };
+  if (!compiled.plan) return query_rows(fmt::format("FROM query({})", QuoteString(user_sql)));
+  std::string sql;
   try {
-    return query_rows(compiled.sql);
+    sql = compiled.catalog.PrintStatement(
+        MaterializeLimitedJoins(MoveComparisonsIntoJoins(compiled.plan), connection, compiled.catalog));
+    return query_rows(sql);
   } catch (const DuckDbError& error) {
-    if (error.GetKind() != DuckDbErrorKind::kData || compiled.guarded_sql.empty()) throw;
-    return query_rows(compiled.guarded_sql);
+    // Both rewrites can evaluate an expression on a row that the plan does not.
+    const std::string guarded_sql = compiled.catalog.PrintStatement(compiled.plan, std::identity());
+    if (error.GetKind() != DuckDbErrorKind::kData || guarded_sql == sql) throw;
+    return query_rows(guarded_sql);
   }
 }
 
@@ -125,13 +132,13 @@ json PlanRequestedQuery(const json& request) {
 json RunRequestedQuery(const json& request) {
   const AnswerQuery query = DecodeQuery(request.at("query"));
   DuckDbConnection connection = CreateDatabase(query.unix_time);
-  const CompiledAnswerQuery compiled = CheckAndCompileQuery(connection, query);
+  CompiledAnswerQuery compiled = CheckAndCompileQuery(connection, query);
   // The top-N operator of DuckDB 1.5.1 can skip rows, which only the printer's form of a sort prevents.
-  if (compiled.is_direct) connection = CreateDatabase(query.unix_time, /*uses_top_n=*/false);
+  if (!compiled.plan) connection = CreateDatabase(query.unix_time, /*uses_top_n=*/false);
   for (size_t index = 0; index < query.reports.size(); ++index)
     CreateAnswerTable(connection, query.reports[index], request.at("answers").at(index));
   const size_t max_row_count = kMaxResultValueCount / compiled.columns.column_names.size();
-  RowSet rows = EvaluateQuery(connection, compiled, max_row_count + 1);
+  RowSet rows = EvaluateQuery(connection, query.sql, compiled, max_row_count + 1);
   rows.column_names = compiled.columns.column_names;
   size_t byte_count = 0;
   for (const SqlRow& row : rows.rows) {

@@ -110,11 +110,14 @@ def case_moving_average_of_doubles(federation: Federation) -> None:
 
 
 def case_moments_of_many_columns(federation: Federation) -> None:
-    """The means and deviations of 120 DOUBLE columns of 10 rows stay within the memory limit."""
+    """The means, deviations and extremes of 120 DOUBLE columns of 10 rows stay within the memory limit."""
     columns = ", ".join(f"id * 0.37::DOUBLE * {index + 1} AS c{index}" for index in range(120))
     with open_report(federation, f"SELECT {columns} FROM loans") as connection:
         rows = execute_sql(connection, "SELECT avg(COLUMNS('^c')), stddev(COLUMNS('^c')) FROM answers.report")
-    check_condition(isinstance(rows, list) and len(rows[0]) == 240, "one row of 240 values", rows)
+        check_condition(isinstance(rows, list) and len(rows[0]) == 240, "one row of 240 values", rows)
+        calls = [f"{name}(COLUMNS('^c'), c{index})" for name in ("arg_min", "arg_max") for index in range(3)]
+        expected_row = (0.0,) * 360 + tuple(9 * 0.37 * (index + 1) for index in range(120)) * 3
+        check_sql(connection, f"SELECT {', '.join(calls)} FROM answers.report", None, [expected_row])
 
 
 def case_forms_that_duckdb_answers_wrongly(federation: Federation) -> None:
@@ -192,7 +195,8 @@ def case_deep_recursion_means_what_a_report_would(federation: Federation) -> Non
 def case_limit_of_many_to_many_join(federation: Federation) -> None:
     """LIMIT ends a join of 8 billion pairs before the limit on CPU time."""
     start_loans(federation)
-    federation.approve_query(federation.write_file("report.sql", "SELECT id, amount FROM loans"), ["b"])
+    report_sql = "SELECT id, amount FROM loans ORDER BY id DESC"
+    federation.approve_query(federation.write_file("report.sql", report_sql), ["b"])
     select = (
         "SELECT range::INTEGER AS id, 0 AS amount, DATE '2027-01-01' AS due, 'x' AS name FROM range(90000)"
     )
@@ -201,4 +205,16 @@ def case_limit_of_many_to_many_join(federation: Federation) -> None:
     with open_connection(federation) as connection:
         sql = "SELECT a.id, b.id FROM answers.report a JOIN answers.report b USING (amount) LIMIT 10"
         rows = execute_sql(connection, sql)
-    check_condition(isinstance(rows, list) and len(rows) == 10, "10 rows", rows)
+        check_condition(isinstance(rows, list) and len(rows) == 10, "10 rows", rows)
+        statements = {
+            "SELECT a.id FROM {0} a JOIN {0} b USING (amount) LIMIT 2 OFFSET 89999": [(89_999,), (89_998,)],
+            "SELECT a.id FROM {0} a, {0} b WHERE a.id < 5000 LIMIT 1": [(4_999,)],
+            "SELECT a.id FROM {0} a LEFT JOIN {0} b ON a.id // 70000 = b.amount LIMIT 2 OFFSET 19999": [
+                (70_000,),
+                (69_999,),
+            ],
+            "SELECT sum(x) FROM (SELECT a.id AS x FROM {0} a, {0} b ORDER BY a.id LIMIT 90002)": [(2,)],
+            "SELECT a.id FROM {0} a JOIN {0} b ON a.id = b.id + 89998 LIMIT 10": [(89_999,), (89_998,)],
+        }
+        for sql, expected_rows in statements.items():
+            check_sql(connection, sql.format("answers.report"), None, expected_rows)
