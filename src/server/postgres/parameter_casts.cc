@@ -7,6 +7,7 @@
 
 #include "plan/public_database.h"
 #include "server/postgres/error.h"
+#include "server/postgres/parameter_types.h"
 #include "server/postgres/parameters.h"
 #include "server/sql/parameter_rounding.h"
 #include "server/sql/template_meaning.h"
@@ -78,7 +79,18 @@ class CastSearch {
   size_t binding_count_ = 0;
 };
 
-// The literals, or the index of a parameter that would be rounded.
+void CheckRounding(PublicDatabase& database, const std::string& sql, const std::vector<std::string>& literals) {
+  if (const std::optional<size_t> index = FindRoundedParameter(database, literals, std::bind_front(BindParameters, sql))) {
+    throw PostgresError(
+        sqlstate::kIndeterminateDatatype,
+        fmt::format("parameter ${}, or a value computed from it, would be rounded to the type of another operand; "
+                    "cast that operand to DOUBLE, TIMESTAMP or a DECIMAL with more decimal digits",
+                    *index + 1));
+  }
+  CheckNarrowingCasts(database, sql, literals);
+}
+
+// The literals, or the message of CheckRounding.
 json AddRequestedCasts(const json& request) {
   PublicDatabase database = CreateBindingDatabase(request.at("tables"));
   const auto literals = request.at("literals").get<std::vector<std::string>>();
@@ -90,14 +102,15 @@ json AddRequestedCasts(const json& request) {
       if (rank < cast_types[index].size() && search.GetLiterals()[index] == literals[index])
         casts.push_back({index, cast_types[index][rank]});
     }
-    if (casts.empty()) {
-      const std::optional<size_t> index =
-          FindRoundedParameter(database, search.GetLiterals(),
-                               std::bind_front(BindParameters, request.at("sql").get<std::string>()));
-      return index ? json(*index) : json(search.GetLiterals());
-    }
+    if (casts.empty()) break;
     search.TryCasts(casts);
   }
+  try {
+    CheckRounding(database, request.at("sql"), search.GetLiterals());
+  } catch (const PostgresError& error) {
+    return error.what();
+  }
+  return search.GetLiterals();
 }
 
 }  // namespace
@@ -124,13 +137,8 @@ std::vector<std::string> AddWideningCasts(const BindingInput& input,
         fmt::format("binding the parameters {}; simplify the statement, or write them as literals",
                     error.what()));
   }
-  if (!response.is_number()) return response;
-  throw PostgresError(
-      sqlstate::kIndeterminateDatatype,
-      fmt::format(
-          "parameter ${}, or a value computed from it, would be rounded to the type of another operand; "
-          "cast that operand to DOUBLE, TIMESTAMP or a DECIMAL with more decimal digits",
-          response.get<size_t>() + 1));
+  if (response.is_string()) throw PostgresError(sqlstate::kIndeterminateDatatype, response.get<std::string>());
+  return response;
 }
 
 }  // namespace tercet::postgres

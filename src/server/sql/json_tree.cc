@@ -11,12 +11,17 @@ using nlohmann::json;
 
 namespace {
 
-// Whether `operand` starts with a literal that follows `date(` in `sql`.
+// Whether `operand` starts with a literal that follows `date(` in `sql`. A column has no location, so for one
+// of type VARCHAR any such call counts.
 bool IsDateMacroArgument(const json& operand, const std::string& sql) {
   size_t location = sql.size();
   for (const json* constant : ListNodes(operand, "expression_class", "BOUND_CONSTANT"))
     location = std::min(location, constant->value("query_location", sql.size()));
-  if (location == sql.size()) return false;
+  if (location == sql.size()) {
+    const std::vector<SqlToken> tokens = TokenizeSql(sql);
+    const auto starts_call = [](const SqlToken& name, const SqlToken& next) { return name.Matches("date") && next.Matches("("); };
+    return operand.value(json::json_pointer("/return_type/id"), "") == "VARCHAR" && std::ranges::adjacent_find(tokens, starts_call) != tokens.end();
+  }
   const std::string prefix = sql.substr(0, location);
   const std::vector<SqlToken> tokens = TokenizeSql(prefix);
   const auto name = std::find_if(tokens.rbegin(), tokens.rend(), [](const SqlToken& token) {
@@ -49,6 +54,22 @@ bool IsExplicitCast(const json& cast, const std::string& sql) {
   const std::string text =
       ConvertToLowerCase(sql.substr(location, sql.find_first_of("( ", location) - location));
   return text.starts_with("::") || text == "cast" || text == "try_cast";
+}
+
+std::string FindUnsizedTypeName(const json& cast, const std::string& sql) {
+  const std::string text = sql.substr(std::min(cast.value("query_location", sql.size()), sql.size()));
+  std::vector<SqlToken> tokens = TokenizeSql(text);
+  const size_t token_count = tokens.size();
+  tokens.resize(token_count + 4);
+  size_t index = 2;  // after `::` or `CAST(`
+  if (!tokens.front().Matches(":")) {
+    for (size_t depth = 0; index < token_count && (depth > 0 || !tokens[index].Matches("as")); ++index) {
+      if (tokens[index].Matches("(")) ++depth;
+      if (tokens[index].Matches(")")) --depth;
+    }
+    ++index;
+  }
+  return index >= token_count || tokens[index + 1].Matches("(") ? "" : ConvertToLowerCase(tokens[index].GetValue());
 }
 
 }  // namespace tercet

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 #include <map>
+#include <regex>
 #include <set>
 #include <span>
 
@@ -62,8 +63,9 @@ size_t CountKeptDigits(const json& source, const json& target) {
 class FractionTracer {
  public:
   // Each of `constants`, nodes of `plan`, has `digit_count` fraction digits. `sql` is the text of `plan`.
-  FractionTracer(const json& plan, const std::string& sql, Constants constants, size_t digit_count)
-      : sql_(sql), constants_(std::move(constants)), digit_count_(digit_count) {
+  // Checks the implicit casts if `type_names` is empty, and otherwise the explicit ones to those types.
+  FractionTracer(const json& plan, const std::string& sql, const std::set<std::string>& type_names, Constants constants, size_t digit_count)
+      : sql_(sql), type_names_(type_names), constants_(std::move(constants)), digit_count_(digit_count) {
     TraceOperator(plan.at("plans").at(0));
   }
 
@@ -84,7 +86,7 @@ class FractionTracer {
       for (const json* expression : ListOuterExpressions(member)) {
         const size_t count = member_counts[key].emplace_back(TraceExpression(*expression));
         const json& type = GetType(*expression);
-        if (HoldsExactFraction(type)) outputs[type] = std::max(outputs[type], count);
+        if (HoldsFraction(type)) outputs[type] = std::max(outputs[type], count);
       }
     }
     column_digit_counts_ = std::move(outputs);
@@ -138,14 +140,32 @@ class FractionTracer {
     const json name = expression.value("name", json());
     if (count > 0 && (name == "*" || name == "multiply")) count = product_count;
     const size_t scale = FindScale(type).value_or(SIZE_MAX);
-    if (kind != "BOUND_CAST") return HoldsExactFraction(type) ? std::min(count, scale) : 0;
-    has_rounding_ |=
-        count > CountKeptDigits(GetType(expression.at("child")), type) && !IsExplicitCast(expression, sql_);
+    if (kind != "BOUND_CAST") return PassesFraction(expression) ? std::min(count, scale) : 0;
+    has_rounding_ |= count > 0 && IsCheckedRounding(expression, count);
     return std::min(count, scale);
+  }
+
+  // The operand of `cast` has `digit_count` fraction digits.
+  bool IsCheckedRounding(const json& cast, size_t digit_count) const {
+    const bool drops_digits = digit_count > CountKeptDigits(GetType(cast.at("child")), GetType(cast));
+    if (type_names_.empty()) return drops_digits && !IsExplicitCast(cast, sql_);
+    return (drops_digits || GetType(cast).at("id") == "FLOAT") && IsExplicitCast(cast, sql_) &&
+           type_names_.contains(FindUnsizedTypeName(cast, sql_));
   }
 
   static bool HoldsExactFraction(const json& type) {
     return type.at("id") == "TIMESTAMP" || type.at("id") == "DECIMAL" || !ListMemberTypes(type).empty();
+  }
+
+  static bool HoldsFraction(const json& type) {
+    return HoldsExactFraction(type) || type.at("id") == "VARCHAR" || type.at("id") == "DOUBLE";
+  }
+
+  // The type of a text or a DOUBLE does not show whether a function such as `left` or `round` drops digits.
+  static bool PassesFraction(const json& expression) {
+    static const std::set<json> kNames = {"+", "-", "*", "abs", "greatest", "least", "lower", "upper", "trim", "ltrim", "rtrim"};
+    const json& type = GetType(expression);
+    return HoldsExactFraction(type) || (HoldsFraction(type) && (expression.at("expression_class") != "BOUND_FUNCTION" || kNames.contains(expression.at("name"))));
   }
 
   static std::vector<const json*> ListOuterExpressions(const json& node) {
@@ -159,6 +179,7 @@ class FractionTracer {
   }
 
   const std::string& sql_;
+  const std::set<std::string>& type_names_;
   const Constants constants_;
   const size_t digit_count_;
   ColumnCounts input_counts_;  // of the only input of the current operator
@@ -179,17 +200,17 @@ std::string ChangeFirstFractionDigit(std::string literal) {
 class RoundingSearch {
  public:
   RoundingSearch(PublicDatabase& database, const std::vector<std::string>& literals,
-                 const LiteralBinder& bind_literals)
+                 const LiteralBinder& bind_literals, const std::set<std::string>& type_names)
       : database_(database),
         literals_(literals),
-        bind_literals_(bind_literals),
+        bind_literals_(bind_literals), type_names_(type_names),
         sql_(NormalizeSql(bind_literals(literals))),
         plan_(BindText(sql_)) {}
 
   // Bisects `indexes`, the parameters with `digit_count` fraction digits.
   std::optional<size_t> FindRoundedIndex(std::span<const size_t> indexes, size_t digit_count) const {
     if (!plan_.contains("plans") ||
-        !FractionTracer(plan_, sql_, ListConstants(indexes), digit_count).HasRounding())
+        !FractionTracer(plan_, sql_, type_names_, ListConstants(indexes), digit_count).HasRounding())
       return std::nullopt;
     if (indexes.size() == 1) return indexes.front();
     const std::optional<size_t> index = FindRoundedIndex(indexes.first(indexes.size() / 2), digit_count);
@@ -224,6 +245,7 @@ class RoundingSearch {
   PublicDatabase& database_;
   const std::vector<std::string>& literals_;
   const LiteralBinder& bind_literals_;
+  const std::set<std::string>& type_names_;
   const std::string sql_;  // normalized, since DuckDB's locations ignore the width of a Unicode space
   const json plan_;
 };
@@ -238,6 +260,8 @@ size_t CountLiteralFractionDigits(std::string_view literal) {
   for (const SqlToken& token : TokenizeSql(literal)) {
     if (token.kind != SqlToken::Kind::kNumber && token.kind != SqlToken::Kind::kString) continue;
     const std::string text = token.GetValue();
+    static const std::regex kTextWithTime(R"(\s{0,9}\d{4}-\d\d?-\d\d?[ T][0:.]{0,20}[1-9])");
+    if (std::regex_search(text, kTextWithTime, std::regex_constants::match_continuous)) return 1;
     const size_t exponent_offset = std::min(text.find_first_of("eE"), text.size());
     const std::string mantissa = text.substr(0, exponent_offset);
     if (text.find_first_not_of("0123456789.eE+-_ \t\n\r") != std::string::npos ||
@@ -255,13 +279,20 @@ size_t CountLiteralFractionDigits(std::string_view literal) {
 
 std::optional<size_t> FindRoundedParameter(PublicDatabase& database, const std::vector<std::string>& literals,
                                            const LiteralBinder& bind_literals) {
+  return FindParameterUnderCast(database, literals, bind_literals, CountLiteralFractionDigits, {});
+}
+
+std::optional<size_t> FindParameterUnderCast(PublicDatabase& database, const std::vector<std::string>& literals,
+                                             const LiteralBinder& bind_literals,
+                                             const std::function<bool(std::string_view literal)>& is_candidate,
+                                             const std::set<std::string>& type_names) {
   std::map<size_t, std::vector<size_t>> indexes_by_digit_count;
   for (size_t index = 0; index < literals.size(); ++index) {
-    if (const size_t count = CountLiteralFractionDigits(literals[index]); count > 0)
+    if (const size_t count = CountLiteralFractionDigits(literals[index]); count > 0 && is_candidate(literals[index]))
       indexes_by_digit_count[count].push_back(index);
   }
   if (indexes_by_digit_count.empty()) return std::nullopt;
-  const RoundingSearch search(database, literals, bind_literals);
+  const RoundingSearch search(database, literals, bind_literals, type_names);
   for (const auto& [digit_count, indexes] : indexes_by_digit_count) {
     if (const std::optional<size_t> index = search.FindRoundedIndex(indexes, digit_count)) return index;
   }

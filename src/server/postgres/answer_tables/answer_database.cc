@@ -9,6 +9,7 @@
 #include "server/api/api_json.h"
 #include "server/postgres/answer_tables/answer_compiler.h"
 #include "server/postgres/answer_tables/answer_syntax.h"
+#include "server/postgres/answer_tables/direct_evaluation.h"
 #include "server/postgres/answer_tables/limited_joins.h"
 #include "server/postgres/error.h"
 #include "server/sql/sql_tokens.h"
@@ -64,7 +65,7 @@ RowSet EvaluateQuery(DuckDbConnection& connection, const std::string& user_sql, 
   const auto query_rows = [&](const std::string& sql) {
     return connection.QueryRows(fmt::format("FROM ({}) LIMIT {}", sql, row_limit));
   };
-  if (!compiled.plan) return query_rows(fmt::format("FROM query({})", QuoteString(user_sql)));
+  if (!compiled.plan) return query_rows(PrepareDirectEvaluation(connection, user_sql, ParseSelect(connection, user_sql)));
   std::string sql;
   try {
     sql = compiled.catalog.PrintStatement(
@@ -165,7 +166,10 @@ json EncodeOutcome(const json& request) {
       throw EnvironmentError(error.what());
     std::string_view code = error.GetKind() == kData ? sqlstate::kDataException : sqlstate::kInvalidStatement;
     if (error.GetKind() == kLimitExceeded) code = sqlstate::kLimitExceeded;
-    const std::string message = error.what();  // the lines after the first quote generated SQL
+    std::string message = error.what();  // the lines after the first quote generated SQL
+    // json_execute_serialized_sql puts a line before the error of its statement.
+    constexpr std::string_view kWrapper = "Invalid Input Error: Attempting to fetch from an unsuccessful query result\nError: ";
+    if (message.starts_with(kWrapper)) message.erase(0, kWrapper.size());
     return {{"code", code}, {"message", message.substr(0, message.find('\n'))}};
   }
 }

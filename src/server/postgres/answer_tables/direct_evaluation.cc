@@ -1,5 +1,7 @@
 #include "server/postgres/answer_tables/direct_evaluation.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
 #include <limits>
@@ -134,6 +136,30 @@ bool IsAllowedPlan(const json& plan) {
          std::ranges::all_of(ListNodes(plan, "expression_class", "BOUND_AGGREGATE"), IsAllowedAggregate);
 }
 
+// In a regular expression, \C matches part of a character.
+bool CanSplitCharacter(const json& node) {
+  using enum Function;
+  if (!node.contains("function_name") || node.at("children").size() < 2) return false;
+  const auto function = FindFunction(FunctionKind::kScalar, ConvertToLowerCase(node.value("function_name", "")));
+  const json pattern = node.value(json::json_pointer("/children/1/value/value"), json());
+  return std::ranges::count(std::array{kRegexpReplace, kRegexpExtract, kRegexpExtractAll, kStringSplitRegex}, function) > 0 &&
+         (!pattern.is_string() || pattern.get<std::string>().find("\\C") != std::string::npos);
+}
+
+// Returns whether the syntax `tree` changed.
+bool AddUtf8Checks(json& tree) {
+  bool is_changed = false;
+  for (json& child : tree) {
+    if (child.is_structured()) is_changed |= AddUtf8Checks(child);
+  }
+  if (!CanSplitCharacter(tree)) return is_changed;
+  json call = tree;
+  call["alias"] = "";
+  tree["function_name"] = "check_utf8";
+  tree["children"] = json::array({std::move(call)});
+  return true;
+}
+
 // The only element of `key` in the serializer's `output`, or null.
 json ParseSingleStatement(const std::string& output, const char* key) {
   json document = json::parse(output, nullptr, /*allow_exceptions=*/false);
@@ -143,12 +169,19 @@ json ParseSingleStatement(const std::string& output, const char* key) {
 }  // namespace
 
 bool CanEvaluateDirectly(PublicDatabase& database, const std::string& sql) {
-  // In a regular expression, \C matches part of a character.
-  if (sql.find("\\C") != std::string::npos) return false;
   const json tree = ParseSingleStatement(database.SerializeSyntaxTree(sql), "statements");
   if (tree.is_null() || !IsAllowedSyntax(tree)) return false;
   const json plan = ParseSingleStatement(database.SerializePlan(sql), "plans");
   return !plan.is_null() && IsAllowedPlan(plan);
+}
+
+std::string PrepareDirectEvaluation(DuckDbConnection& connection, const std::string& sql, json syntax_tree) {
+  if (!AddUtf8Checks(syntax_tree)) return fmt::format("FROM query({})", QuoteString(sql));
+  // The argument is a text, a list or a struct. The lambda evaluates it once.
+  connection.Execute(
+      "CREATE MACRO check_utf8(value) AS list_transform([value], lambda checked_value: "
+      "CASE WHEN decode(encode(checked_value::VARCHAR)) IS NOT NULL THEN checked_value END)[1]");
+  return fmt::format("FROM json_execute_serialized_sql({})", QuoteString(syntax_tree.dump()));
 }
 
 }  // namespace tercet::postgres

@@ -2,13 +2,18 @@
 // correction of docs/sql.md applies to them.
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
 #include <string>
 
+#include "common/duckdb.h"
 #include "plan/public_database.h"
 
 namespace tercet::postgres {
 
 // `database` has the definitions of the answer tables. False if `sql` is not one valid SELECT.
 bool CanEvaluateDirectly(PublicDatabase& database, const std::string& sql);
+// The statement that evaluates `sql`, whose serialization is `syntax_tree`, in `connection`. It fails if a
+// regular expression returns part of a character.
+std::string PrepareDirectEvaluation(DuckDbConnection& connection, const std::string& sql, nlohmann::json syntax_tree);
 
 }  // namespace tercet::postgres

@@ -87,7 +87,9 @@ class JoinMaterializer {
       if (short_length == kInitialPrefixLength && length == short_length && CountRows(input, max_count) < max_count)
         return nullptr;
     }
-    return RestrictToPrefix(input, keys, long_length);
+    const PlanPtr prefix = RestrictToPrefix(input, keys, long_length);
+    // If only its last left row has matches, they all tie.
+    return CountRows(RestrictToPrefix(input, keys, short_length), 1) == 0 ? MakeLimit(prefix, {}, row_count) : prefix;
   }
 
   DuckDbConnection& connection_;

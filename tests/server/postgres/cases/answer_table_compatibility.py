@@ -135,6 +135,20 @@ def case_forms_that_duckdb_answers_wrongly(federation: Federation) -> None:
         check_sql(connection, count_sql.format("2 PRECEDING AND 1 FOLLOWING"), None, [(2,)])
 
 
+def case_pattern_that_splits_a_character(federation: Federation) -> None:
+    """A computed pattern works beside COLLATE, and fails as in a report if it returns part of a character."""
+    sql = "SELECT {} FROM answers.report WHERE id = 1 AND name COLLATE \"C\" > ''"
+    with open_report(federation, "SELECT id, name FROM loans") as connection:
+        for call in (
+            r"regexp_extract('é', '\' || 'C')",
+            "strlen(regexp_replace('é', chr(91 + id) || 'C', '', 'i'))",
+            r"regexp_extract_all('é', '\C')[1] = ''",
+        ):
+            check_error(execute_sql(connection, sql.format(call)), "22")
+        call = r"regexp_replace('é1', '[' || id || ']', 'D:') || '\Credit'"
+        check_sql(connection, sql.format(call), None, [(r"éD:\Credit",)])
+
+
 def case_ties_of_ordered_aggregates(federation: Federation) -> None:
     """Ties of an aggregate's own order, of a subquery's, and of extremes keep the order of the report."""
     statements = {
@@ -208,7 +222,7 @@ def case_limit_of_many_to_many_join(federation: Federation) -> None:
         check_condition(isinstance(rows, list) and len(rows) == 10, "10 rows", rows)
         statements = {
             "SELECT a.id FROM {0} a JOIN {0} b USING (amount) LIMIT 2 OFFSET 89999": [(89_999,), (89_998,)],
-            "SELECT a.id FROM {0} a, {0} b WHERE a.id < 5000 LIMIT 1": [(4_999,)],
+            "SELECT a.id FROM {0} a, {0} b, {0} c WHERE a.id < 5000 LIMIT 1": [(4_999,)],
             "SELECT a.id FROM {0} a LEFT JOIN {0} b ON a.id // 70000 = b.amount LIMIT 2 OFFSET 19999": [
                 (70_000,),
                 (69_999,),

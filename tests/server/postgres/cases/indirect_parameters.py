@@ -1,0 +1,54 @@
+"""A parameter loses no digit and no time of day on its way through a subquery or arithmetic."""
+
+from decimal import Decimal
+
+from changing_answer_tables import check_error, open_report
+from clients import check_sql, execute_sql
+from support import Federation
+
+REPORT_SQL = "SELECT id, (id * 0.25)::DECIMAL(9,2) AS share FROM loans"
+
+
+def case_text_through_cte(federation: Federation) -> None:
+    """A value that the driver declares as text, as pgJDBC's setString does, is converted only without loss."""
+    sql = "WITH p AS (SELECT %b AS k) SELECT count(*) FROM answers.report, p WHERE {}"
+    with open_report(federation, REPORT_SQL) as connection:
+        for condition, value in (
+            ("id = k", "1.5"),
+            ("id = trim(k)", "1.5"),
+            ("share = k", "1.504"),
+            ("business_date = k", "2027-01-01 12:30"),
+        ):
+            check_error(execute_sql(connection, sql.format(condition), [value]), "42P18")
+        for condition, value, row_count in (
+            ("id = k", "2", 1),
+            ("share = k", "1.50", 1),
+            ("id = split_part(k, '.', 1)", "1.5", 1),
+            ("id::VARCHAR = k", "1.5", 0),
+            ("business_date = k", "2027-01-01 00:00:00", 10),
+            ("business_date = k::DATE", "2027-01-01 12:30", 10),
+            ("business_date = date(k)", "2027-01-01 12:30", 10),
+        ):
+            check_sql(connection, sql.format(condition), [value], [(row_count,)])
+
+
+def case_cast_of_computed_value(federation: Federation) -> None:
+    """NUMERIC and FLOAT without a precision round no value that is computed from a longer parameter."""
+    sql = "SELECT {} FROM answers.report"
+    with open_report(federation, REPORT_SQL) as connection:
+        for expression in (
+            "max((%s + 0)::numeric)",
+            "CAST((%s + CAST(min(id) AS INTEGER)) AS decimal)",
+            "max(coalesce(%s, 0)::numeric)",
+            "max((%s * 2)::float)",
+        ):
+            for value in (Decimal("0.12345"), 0.12345):
+                check_error(execute_sql(connection, sql.format(expression), [value]), "42P18")
+        for expression, value, expected_text in (
+            ("max((%s + 0)::numeric)", "0.125", "0.125"),
+            ("max((%s + 0)::numeric(9,2))", "0.12345", "0.12"),
+            ("max(CAST(%s + 0 AS numeric(9,2)))", "0.12345", "0.12"),
+            ("round(max(share) * %s, 2)::numeric", "0.12345", "0.28"),
+            ("sum(share) FILTER (share > %s)::numeric", "0.12345", "11.25"),
+        ):
+            check_sql(connection, sql.format(expression), [Decimal(value)], [(Decimal(expected_text),)])
