@@ -79,13 +79,16 @@ class CastSearch {
   size_t binding_count_ = 0;
 };
 
-void CheckRounding(PublicDatabase& database, const std::string& sql, const std::vector<std::string>& literals) {
-  if (const std::optional<size_t> index = FindRoundedParameter(database, literals, std::bind_front(BindParameters, sql))) {
+void CheckRounding(PublicDatabase& database, const std::string& sql,
+                   const std::vector<std::string>& literals) {
+  if (const std::optional<size_t> index =
+          FindRoundedParameter(database, literals, std::bind_front(BindParameters, sql))) {
     throw PostgresError(
         sqlstate::kIndeterminateDatatype,
-        fmt::format("parameter ${}, or a value computed from it, would be rounded to the type of another operand; "
-                    "cast that operand to DOUBLE, TIMESTAMP or a DECIMAL with more decimal digits",
-                    *index + 1));
+        fmt::format(
+            "parameter ${}, or a value computed from it, would be rounded to the type of another operand; "
+            "cast that operand to DOUBLE, TIMESTAMP or a DECIMAL with more decimal digits",
+            *index + 1));
   }
   CheckNarrowingCasts(database, sql, literals);
 }
@@ -137,7 +140,8 @@ std::vector<std::string> AddWideningCasts(const BindingInput& input,
         fmt::format("binding the parameters {}; simplify the statement, or write them as literals",
                     error.what()));
   }
-  if (response.is_string()) throw PostgresError(sqlstate::kIndeterminateDatatype, response.get<std::string>());
+  if (response.is_string())
+    throw PostgresError(sqlstate::kIndeterminateDatatype, response.get<std::string>());
   return response;
 }
 

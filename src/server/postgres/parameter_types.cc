@@ -201,17 +201,24 @@ void CheckDefaultScaleLiterals(const std::string& sql) {
   }
 }
 
-void CheckNarrowingCasts(PublicDatabase& database, const std::string& sql, const std::vector<std::string>& literals) {
+void CheckNarrowingCasts(PublicDatabase& database, const std::string& sql,
+                         const std::vector<std::string>& literals) {
   const auto check_type = [&](const std::set<std::string>& type_names, bool (*is_rounded)(std::string_view),
                               std::string_view description, std::string_view replacement) {
-    const auto is_type_name = [&](const SqlToken& token) { return type_names.contains(ConvertToLowerCase(token.GetValue())); };
+    const auto is_type_name = [&](const SqlToken& token) {
+      return type_names.contains(ConvertToLowerCase(token.GetValue()));
+    };
     if (std::ranges::none_of(TokenizeSql(sql), is_type_name)) return;
-    if (const std::optional<size_t> index = FindParameterUnderCast(database, literals, std::bind_front(BindParameters, sql), is_rounded, type_names)) {
-      throw PostgresError(sqlstate::kIndeterminateDatatype,
-                          fmt::format("a value computed from parameter ${} would be rounded by a cast to {}; cast it to {}", *index + 1, description, replacement));
+    if (const std::optional<size_t> index = FindParameterUnderCast(
+            database, literals, std::bind_front(BindParameters, sql), is_rounded, type_names)) {
+      throw PostgresError(
+          sqlstate::kIndeterminateDatatype,
+          fmt::format("a value computed from parameter ${} would be rounded by a cast to {}; cast it to {}",
+                      *index + 1, description, replacement));
     }
   };
-  check_type(kNumericNames, ExceedsDefaultScale, "NUMERIC, which has 3 decimal digits in DuckDB", "DECIMAL(18,6) or FLOAT8");
+  check_type(kNumericNames, ExceedsDefaultScale, "NUMERIC, which has 3 decimal digits in DuckDB",
+             "DECIMAL(18,6) or FLOAT8");
   check_type(kFloatNames, ExceedsFloatPrecision, "FLOAT, which has 32 bits in DuckDB", "FLOAT8 or REAL");
 }
 

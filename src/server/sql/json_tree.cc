@@ -19,8 +19,11 @@ bool IsDateMacroArgument(const json& operand, const std::string& sql) {
     location = std::min(location, constant->value("query_location", sql.size()));
   if (location == sql.size()) {
     const std::vector<SqlToken> tokens = TokenizeSql(sql);
-    const auto starts_call = [](const SqlToken& name, const SqlToken& next) { return name.Matches("date") && next.Matches("("); };
-    return operand.value(json::json_pointer("/return_type/id"), "") == "VARCHAR" && std::ranges::adjacent_find(tokens, starts_call) != tokens.end();
+    const auto starts_call = [](const SqlToken& name, const SqlToken& next) {
+      return name.Matches("date") && next.Matches("(");
+    };
+    return operand.value(json::json_pointer("/return_type/id"), "") == "VARCHAR" &&
+           std::ranges::adjacent_find(tokens, starts_call) != tokens.end();
   }
   const std::string prefix = sql.substr(0, location);
   const std::vector<SqlToken> tokens = TokenizeSql(prefix);
@@ -69,7 +72,9 @@ std::string FindUnsizedTypeName(const json& cast, const std::string& sql) {
     }
     ++index;
   }
-  return index >= token_count || tokens[index + 1].Matches("(") ? "" : ConvertToLowerCase(tokens[index].GetValue());
+  return index >= token_count || tokens[index + 1].Matches("(")
+             ? ""
+             : ConvertToLowerCase(tokens[index].GetValue());
 }
 
 }  // namespace tercet

@@ -64,7 +64,8 @@ class FractionTracer {
  public:
   // Each of `constants`, nodes of `plan`, has `digit_count` fraction digits. `sql` is the text of `plan`.
   // Checks the implicit casts if `type_names` is empty, and otherwise the explicit ones to those types.
-  FractionTracer(const json& plan, const std::string& sql, const std::set<std::string>& type_names, Constants constants, size_t digit_count)
+  FractionTracer(const json& plan, const std::string& sql, const std::set<std::string>& type_names,
+                 Constants constants, size_t digit_count)
       : sql_(sql), type_names_(type_names), constants_(std::move(constants)), digit_count_(digit_count) {
     TraceOperator(plan.at("plans").at(0));
   }
@@ -163,9 +164,12 @@ class FractionTracer {
 
   // The type of a text or a DOUBLE does not show whether a function such as `left` or `round` drops digits.
   static bool PassesFraction(const json& expression) {
-    static const std::set<json> kNames = {"+", "-", "*", "abs", "greatest", "least", "lower", "upper", "trim", "ltrim", "rtrim"};
+    static const std::set<json> kNames = {"+",     "-",     "*",    "abs",   "greatest", "least",
+                                          "lower", "upper", "trim", "ltrim", "rtrim"};
     const json& type = GetType(expression);
-    return HoldsExactFraction(type) || (HoldsFraction(type) && (expression.at("expression_class") != "BOUND_FUNCTION" || kNames.contains(expression.at("name"))));
+    return HoldsExactFraction(type) ||
+           (HoldsFraction(type) && (expression.at("expression_class") != "BOUND_FUNCTION" ||
+                                    kNames.contains(expression.at("name"))));
   }
 
   static std::vector<const json*> ListOuterExpressions(const json& node) {
@@ -203,7 +207,8 @@ class RoundingSearch {
                  const LiteralBinder& bind_literals, const std::set<std::string>& type_names)
       : database_(database),
         literals_(literals),
-        bind_literals_(bind_literals), type_names_(type_names),
+        bind_literals_(bind_literals),
+        type_names_(type_names),
         sql_(NormalizeSql(bind_literals(literals))),
         plan_(BindText(sql_)) {}
 
@@ -282,13 +287,14 @@ std::optional<size_t> FindRoundedParameter(PublicDatabase& database, const std::
   return FindParameterUnderCast(database, literals, bind_literals, CountLiteralFractionDigits, {});
 }
 
-std::optional<size_t> FindParameterUnderCast(PublicDatabase& database, const std::vector<std::string>& literals,
-                                             const LiteralBinder& bind_literals,
-                                             const std::function<bool(std::string_view literal)>& is_candidate,
-                                             const std::set<std::string>& type_names) {
+std::optional<size_t> FindParameterUnderCast(
+    PublicDatabase& database, const std::vector<std::string>& literals, const LiteralBinder& bind_literals,
+    const std::function<bool(std::string_view literal)>& is_candidate,
+    const std::set<std::string>& type_names) {
   std::map<size_t, std::vector<size_t>> indexes_by_digit_count;
   for (size_t index = 0; index < literals.size(); ++index) {
-    if (const size_t count = CountLiteralFractionDigits(literals[index]); count > 0 && is_candidate(literals[index]))
+    if (const size_t count = CountLiteralFractionDigits(literals[index]);
+        count > 0 && is_candidate(literals[index]))
       indexes_by_digit_count[count].push_back(index);
   }
   if (indexes_by_digit_count.empty()) return std::nullopt;

@@ -13,7 +13,8 @@
 namespace tercet {
 
 // The significant digits after the point of the number in `literal`, which may be quoted, and may have a
-// type and an exponent. The time of day of a timestamp, also as text, counts as one digit. 0 for another literal.
+// type and an exponent. The time of day of a timestamp, also as text, counts as one digit. 0 for another
+// literal.
 size_t CountLiteralFractionDigits(std::string_view literal);
 
 // The statement with one literal for each of its parameters.
@@ -25,12 +26,12 @@ using LiteralBinder = std::function<std::string(const std::vector<std::string>& 
 std::optional<size_t> FindRoundedParameter(PublicDatabase& database, const std::vector<std::string>& literals,
                                            const LiteralBinder& bind_literals);
 
-// Likewise the index of one of `literals` with a fraction for which `is_candidate` holds, and which, or a value
-// computed from which, an explicit cast to one of `type_names` without a precision can round. Without
+// Likewise the index of one of `literals` with a fraction for which `is_candidate` holds, and which, or a
+// value computed from which, an explicit cast to one of `type_names` without a precision can round. Without
 // `type_names`, the implicit casts count.
-std::optional<size_t> FindParameterUnderCast(PublicDatabase& database, const std::vector<std::string>& literals,
-                                             const LiteralBinder& bind_literals,
-                                             const std::function<bool(std::string_view literal)>& is_candidate,
-                                             const std::set<std::string>& type_names);
+std::optional<size_t> FindParameterUnderCast(
+    PublicDatabase& database, const std::vector<std::string>& literals, const LiteralBinder& bind_literals,
+    const std::function<bool(std::string_view literal)>& is_candidate,
+    const std::set<std::string>& type_names);
 
 }  // namespace tercet

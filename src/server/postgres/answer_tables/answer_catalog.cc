@@ -68,7 +68,8 @@ PlanPtr AnswerCatalog::AddRecursiveCte(importer::PlanBuilder& builder, const imp
 
 PlanPtr AnswerCatalog::MaterializePlan(const PlanPtr& plan, DuckDbConnection& connection) {
   const std::string table = fmt::format("{}{}", kMaterializedPrefix, materialized_table_count_++);
-  connection.Execute(fmt::format("CREATE TABLE {} AS FROM ({})", QuoteIdentifier(table), PrintStatement(plan)));
+  connection.Execute(
+      fmt::format("CREATE TABLE {} AS FROM ({})", QuoteIdentifier(table), PrintStatement(plan)));
   return MakeNode(MakeFullScan(table, plan->columns.size()), {}, plan->columns);
 }
 
@@ -79,7 +80,8 @@ std::string AnswerCatalog::PrintStatement(const PlanPtr& plan, const PlanMapper&
 }
 
 std::string AnswerCatalog::PrintTableSource(const std::string& table, const PlanMapper& rewrite) const {
-  if (table.starts_with(kWorkingTablePrefix) || table.starts_with(kMaterializedPrefix)) return QuoteIdentifier(table);
+  if (table.starts_with(kWorkingTablePrefix) || table.starts_with(kMaterializedPrefix))
+    return QuoteIdentifier(table);
   if (!table.starts_with(kResultPrefix)) return FormatOrdinalTableName(table);
   const importer::RecursiveCte& cte = recursive_ctes_.at(table);
   return fmt::format(

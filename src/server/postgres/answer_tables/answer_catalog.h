@@ -1,6 +1,6 @@
-// The tables that the plan of a statement on answer tables scans: those tables, its recursive CTEs and its materialized parts.
-// DuckDB iterates the imported step of such a CTE, so a recursion has the corrections of reports at any
-// depth.
+// The tables that the plan of a statement on answer tables scans: those tables, its recursive CTEs and its
+// materialized parts. DuckDB iterates the imported step of such a CTE, so a recursion has the corrections of
+// reports at any depth.
 #pragma once
 
 #include <map>

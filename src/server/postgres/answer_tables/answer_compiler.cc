@@ -52,8 +52,8 @@ std::string FormatOrderedViews(const AnswerSchema& ordinal_schema) {
   return sql;
 }
 
-// For each call with a FILTER, DuckDB allocates a vector for each argument of all calls. The importer adds such
-// calls for exact sums, moments, any_value, arg_min and arg_max.
+// For each call with a FILTER, DuckDB allocates a vector for each argument of all calls. The importer adds
+// such calls for exact sums, moments, any_value, arg_min and arg_max.
 PlanPtr MoveFiltersIntoArguments(const PlanPtr& plan) {
   if (plan->GetIf<Aggregate>() == nullptr) return plan;
   Aggregate aggregate = *plan->GetIf<Aggregate>();

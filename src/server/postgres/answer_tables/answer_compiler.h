@@ -17,8 +17,8 @@ namespace tercet::postgres {
 using AnswerSchema = std::map<std::string, RowSet>;
 
 struct CompiledAnswerQuery {
-  RowSet columns;  // of the result
-  PlanPtr plan;  // null if DuckDB evaluates the user's text (direct_evaluation.h)
+  RowSet columns;         // of the result
+  PlanPtr plan;           // null if DuckDB evaluates the user's text (direct_evaluation.h)
   AnswerCatalog catalog;  // of `plan`
 };
 

@@ -61,11 +61,13 @@ DuckDbConnection CreateDatabase(int64_t unix_time, bool uses_top_n = true) {
   return connection;
 }
 
-RowSet EvaluateQuery(DuckDbConnection& connection, const std::string& user_sql, CompiledAnswerQuery& compiled, size_t row_limit) {
+RowSet EvaluateQuery(DuckDbConnection& connection, const std::string& user_sql, CompiledAnswerQuery& compiled,
+                     size_t row_limit) {
   const auto query_rows = [&](const std::string& sql) {
     return connection.QueryRows(fmt::format("FROM ({}) LIMIT {}", sql, row_limit));
   };
-  if (!compiled.plan) return query_rows(PrepareDirectEvaluation(connection, user_sql, ParseSelect(connection, user_sql)));
+  if (!compiled.plan)
+    return query_rows(PrepareDirectEvaluation(connection, user_sql, ParseSelect(connection, user_sql)));
   std::string sql;
   try {
     sql = compiled.catalog.PrintStatement(
@@ -168,7 +170,8 @@ json EncodeOutcome(const json& request) {
     if (error.GetKind() == kLimitExceeded) code = sqlstate::kLimitExceeded;
     std::string message = error.what();  // the lines after the first quote generated SQL
     // json_execute_serialized_sql puts a line before the error of its statement.
-    constexpr std::string_view kWrapper = "Invalid Input Error: Attempting to fetch from an unsuccessful query result\nError: ";
+    constexpr std::string_view kWrapper =
+        "Invalid Input Error: Attempting to fetch from an unsuccessful query result\nError: ";
     if (message.starts_with(kWrapper)) message.erase(0, kWrapper.size());
     return {{"code", code}, {"message", message.substr(0, message.find('\n'))}};
   }

@@ -140,9 +140,11 @@ bool IsAllowedPlan(const json& plan) {
 bool CanSplitCharacter(const json& node) {
   using enum Function;
   if (!node.contains("function_name") || node.at("children").size() < 2) return false;
-  const auto function = FindFunction(FunctionKind::kScalar, ConvertToLowerCase(node.value("function_name", "")));
+  const auto function =
+      FindFunction(FunctionKind::kScalar, ConvertToLowerCase(node.value("function_name", "")));
   const json pattern = node.value(json::json_pointer("/children/1/value/value"), json());
-  return std::ranges::count(std::array{kRegexpReplace, kRegexpExtract, kRegexpExtractAll, kStringSplitRegex}, function) > 0 &&
+  return std::ranges::count(std::array{kRegexpReplace, kRegexpExtract, kRegexpExtractAll, kStringSplitRegex},
+                            function) > 0 &&
          (!pattern.is_string() || pattern.get<std::string>().find("\\C") != std::string::npos);
 }
 

@@ -14,6 +14,7 @@ namespace tercet::postgres {
 bool CanEvaluateDirectly(PublicDatabase& database, const std::string& sql);
 // The statement that evaluates `sql`, whose serialization is `syntax_tree`, in `connection`. It fails if a
 // regular expression returns part of a character.
-std::string PrepareDirectEvaluation(DuckDbConnection& connection, const std::string& sql, nlohmann::json syntax_tree);
+std::string PrepareDirectEvaluation(DuckDbConnection& connection, const std::string& sql,
+                                    nlohmann::json syntax_tree);
 
 }  // namespace tercet::postgres

@@ -68,7 +68,8 @@ class JoinMaterializer {
   // DuckDB stops at `max_count` rows.
   uint64_t CountRows(const PlanPtr& plan, uint64_t max_count) {
     const std::string sql = catalog_.PrintStatement(PruneColumns(MakeLimit(plan, {}, max_count), {}));
-    return std::get<BigInt>(connection_.QueryRows(fmt::format("SELECT count(*) FROM ({})", sql)).rows.at(0).at(0))
+    return std::get<BigInt>(
+               connection_.QueryRows(fmt::format("SELECT count(*) FROM ({})", sql)).rows.at(0).at(0))
         .get_ui();
   }
 
@@ -84,12 +85,14 @@ class JoinMaterializer {
       const uint64_t count = CountRows(prefix, max_count);
       if (count >= row_count && count < max_count) return prefix;
       (count < row_count ? short_length : long_length) = length;
-      if (short_length == kInitialPrefixLength && length == short_length && CountRows(input, max_count) < max_count)
+      if (short_length == kInitialPrefixLength && length == short_length &&
+          CountRows(input, max_count) < max_count)
         return nullptr;
     }
     const PlanPtr prefix = RestrictToPrefix(input, keys, long_length);
     // If only its last left row has matches, they all tie.
-    return CountRows(RestrictToPrefix(input, keys, short_length), 1) == 0 ? MakeLimit(prefix, {}, row_count) : prefix;
+    return CountRows(RestrictToPrefix(input, keys, short_length), 1) == 0 ? MakeLimit(prefix, {}, row_count)
+                                                                          : prefix;
   }
 
   DuckDbConnection& connection_;

@@ -10,7 +10,7 @@ REPORT_SQL = "SELECT id, (id * 0.25)::DECIMAL(9,2) AS share FROM loans"
 
 
 def case_text_through_cte(federation: Federation) -> None:
-    """A value that the driver declares as text, as pgJDBC's setString does, is converted only without loss."""
+    """A value of the declared type text, as from setString in pgJDBC, is converted only without loss."""
     sql = "WITH p AS (SELECT %b AS k) SELECT count(*) FROM answers.report, p WHERE {}"
     with open_report(federation, REPORT_SQL) as connection:
         for condition, value in (
