@@ -4,5 +4,5 @@
 - **Symptom.** `($1 + 0)::numeric` gave 0.123 for 0.12345, where `$1::numeric` gets `42P18`. `($1 * 2)::float` kept 32 bits.
 - **Cause.** The check of these two types read only the tokens next to the parameter, and `FractionTracer` took every explicit cast to be intended.
 - **Fix.** `CheckNarrowingCasts` traces each parameter that the bare cast would refuse to the casts that name such a type without a precision.
-- **Cost.** `round((sum(x) * $1)::numeric, 2)` with 0.0525, which rounded twice, now gets `42P18` with the cast to write.
+- **Failed attempt.** Checking products with a column too refused `(total * $1)::numeric`, which an existing test expects to run. That cast rounds the data's digits, as it does without a parameter.
 - **Test.** `indirect_parameters.cast_of_computed_value`.

@@ -33,6 +33,7 @@ struct ReleasedReport {
   RowSet columns;                    // of the last accepted answer of the latest business date; no rows
   size_t latest_answer = 0;          // its index in `answers`
   std::string load_error;            // why that answer cannot be read now; `columns` is then empty
+  std::string sql;                   // of that answer
 };
 
 }  // namespace tercet

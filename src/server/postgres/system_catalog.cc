@@ -276,6 +276,18 @@ nlohmann::json RunRequestedQuery(const nlohmann::json& request) {
 nlohmann::json DescribeRequestedQuery(const nlohmann::json& request) {
   const Catalog catalog{ParsePolicyDocument(request.at("policy").get<PolicyDocument>())};
   PublicDatabase database(catalog);
+  if (request.contains("keeps_computed_types")) {
+    RowSet columns;
+    try {
+      for (auto& [name, type_name] : database.DescribeColumns(request.at("sql"))) {
+        columns.column_names.push_back(std::move(name));
+        columns.column_types.push_back(ParseType(type_name));
+      }
+    } catch (const UserError&) {
+      return RowSet();
+    }
+    return columns;
+  }
   const BoundQuery query = BindQuery(database, catalog.federation, request.at("sql"));
   return RowSet{query.column_names, query.column_types};
 }
@@ -313,6 +325,17 @@ RowSet DescribeFederationQuery(const Federation& federation, const std::string& 
   } catch (const UserError& error) {
     if (IsUnknownTableMessage(error.what())) throw PostgresError(sqlstate::kUndefinedTable, error.what());
     throw;
+  }
+}
+
+RowSet DescribeComputedColumns(const Federation& federation, const std::string& sql) {
+  try {
+    return CallIsolatedCached(
+        kDescribeFederationQuery,
+        {{"policy", MakePolicyDocument(federation)}, {"sql", sql}, {"keeps_computed_types", true}},
+        kCompilationLimits);
+  } catch (const IsolatedCallError& error) {
+    throw UserError(DescribeFatalQuery(error));
   }
 }
 

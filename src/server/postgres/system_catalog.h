@@ -27,5 +27,7 @@ std::optional<PackedRows> RunLocalQuery(const std::vector<CatalogTable>& tables,
                                         const std::string& user_name);
 // The columns of the answer to a query on the federation's tables.
 RowSet DescribeFederationQuery(const Federation& federation, const std::string& sql);
+// Likewise, with the types that an answer holds as VARCHAR. No columns if `sql` does not bind.
+RowSet DescribeComputedColumns(const Federation& federation, const std::string& sql);
 
 }  // namespace tercet::postgres

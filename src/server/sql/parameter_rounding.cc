@@ -131,15 +131,19 @@ class FractionTracer {
     }
     size_t count = 0;
     size_t product_count = 0;
+    bool reads_data = false;
     for (const json& member : expression) {
       for (const json* operand : ListOuterExpressions(member)) {
         const size_t operand_count = TraceExpression(*operand);
         count = std::max(count, operand_count);
+        reads_data |= !type_names_.empty() && operand_count == 0 &&
+                      !ListNodes(*operand, "expression_class", "BOUND_REF").empty();
         product_count += operand_count > 0 ? operand_count : FindScale(GetType(*operand)).value_or(0);
       }
     }
     const json name = expression.value("name", json());
-    if (count > 0 && (name == "*" || name == "multiply")) count = product_count;
+    // The digits of a product with data are the data's, which an explicit cast may round.
+    if (count > 0 && (name == "*" || name == "multiply")) count = reads_data ? 0 : product_count;
     const size_t scale = FindScale(type).value_or(SIZE_MAX);
     if (kind != "BOUND_CAST") return PassesFraction(expression) ? std::min(count, scale) : 0;
     has_rounding_ |= count > 0 && IsCheckedRounding(expression, count);

@@ -16,6 +16,7 @@ struct Run {
   DatedAnswer answer;
   std::shared_ptr<const BatchRecord> batch;
   uint64_t log_index = 0;
+  size_t query_index = 0;
 };
 
 // The runs of one report for one business date and one set of arguments.
@@ -83,7 +84,7 @@ std::map<std::string, ReportRuns> CollectRuns(const CoordinatorContext& context,
       if (query.name == kUnnamedQuery || !query.feedback_recipients.empty()) continue;
       ReportRuns& report =
           reports.try_emplace(query.name, ReportRuns{static_cast<uint32_t>(reports.size())}).first->second;
-      Run run{MakeDatedAnswer(status, query), batch.record, batch.log_index};
+      Run run{MakeDatedAnswer(status, query), batch.record, batch.log_index, index};
       run.answer.stale_owners = batch.record->ListStaleOwners(query);
       const std::pair key(run.answer.business_date, run.answer.arguments);
       if (batch.is_purged && !report.runs.contains(key)) continue;  // its state would cost a disk read
@@ -121,6 +122,7 @@ std::vector<ReleasedReport> ReportIndex::ListReports() {
       if (std::pair order(key.first, runs.released->log_index); order > latest_order) {
         latest_order = std::move(order);
         report.latest_answer = report.answers.size() - 1;
+        report.sql = runs.released->batch->queries[runs.released->query_index].sql;
         latest_batch_id = runs.released->answer.exact_batch_id;
       }
     }

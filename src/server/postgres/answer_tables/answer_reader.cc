@@ -10,6 +10,7 @@
 #include "common/ascii.h"
 #include "server/postgres/error.h"
 #include "server/postgres/retry_call.h"
+#include "server/postgres/system_catalog.h"
 #include "server/sql/sql_tokens.h"
 
 namespace tercet::postgres {
@@ -123,7 +124,7 @@ void SendOwnerNotices(ClientChannel& client, const ReleasedReport& report, const
 std::vector<ReleasedReport> AnswerReader::ResolveReports(const std::string& sql) {
   const std::set<std::string> names = ListAnswerTableNames(sql);
   if (names.empty()) return {};
-  return RetryUnlessCancelled(client_, [&] { return SelectReports(services_.list_reports(), names); });
+  return RetryUnlessCancelled(client_, [&] { return LoadReports(names); });
 }
 
 std::optional<RowSet> AnswerReader::DescribeQuery(const std::string& sql) {
@@ -138,7 +139,7 @@ std::optional<PackedRows> AnswerReader::RunQuery(const std::string& sql) {
   const QuerySlot slot([this] { CheckNotCancelled(); });
   AnswerQuery query{.sql = sql, .unix_time = std::time(nullptr)};
   std::vector<LoadedAnswers> answers = RetryUnlessCancelled(client_, [&] {
-    query.reports = SelectReports(services_.list_reports(), names);
+    query.reports = LoadReports(names);
     return LoadAnswers(query, PlanAnswerQuery(query));
   });
   for (size_t index = 0; index < answers.size(); ++index)
@@ -171,6 +172,15 @@ std::vector<ReleasedReport> AnswerReader::ListCatalogReports(const std::string& 
     client_.SendNotice(fmt::format("the catalog omits the schema {}: {}", kAnswerSchema, error.what()));
     return {};
   }
+}
+
+std::vector<ReleasedReport> AnswerReader::LoadReports(const std::set<std::string>& names) {
+  std::vector<ReleasedReport> reports = SelectReports(services_.list_reports(), names);
+  for (ReleasedReport& report : reports) {
+    if (std::ranges::count(report.columns.column_types, kVarcharType) > 0)
+      RestoreComputedTypes(report.columns, DescribeComputedColumns(services_.federation, report.sql));
+  }
+  return reports;
 }
 
 std::vector<LoadedAnswers> AnswerReader::LoadAnswers(const AnswerQuery& query, const AnswerQueryPlan& plan) {

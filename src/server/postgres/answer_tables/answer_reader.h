@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,7 @@ class AnswerReader {
   std::vector<ReleasedReport> ListCatalogReports(const std::string& sql);
 
  private:
+  std::vector<ReleasedReport> LoadReports(const std::set<std::string>& names);
   std::vector<LoadedAnswers> LoadAnswers(const AnswerQuery& query, const AnswerQueryPlan& plan);
   void CheckNotCancelled();
 

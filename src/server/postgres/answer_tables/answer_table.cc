@@ -46,6 +46,13 @@ bool IsReservedName(const std::string& name) {
 // A value of TypeKind::kOther is stored as its text.
 SqlType GetStoredType(const SqlType& type) { return type.kind == TypeKind::kOther ? kVarcharType : type; }
 
+// The text of these types neither sorts nor compares like their values.
+SqlType GetTableType(const SqlType& type) {
+  static const std::set<std::string> kNames = {"FLOAT",       "INTERVAL",     "TIME",
+                                               "TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP_NS"};
+  return kNames.contains(type.name) ? type : GetStoredType(type);
+}
+
 // std::nullopt unless `target_type` holds the same value.
 std::optional<SqlValue> ConvertExactly(const SqlValue& value, const SqlType& type,
                                        const SqlType& target_type) {
@@ -107,8 +114,10 @@ class TableBuilder {
       std::string cases;
       for (const auto& [answer_index, message] : errors_[column])
         cases += fmt::format(" WHEN {} THEN error({})", answer_index, QuoteString(message));
-      expressions.push_back(cases.empty() ? fmt::format("c{}", column)
-                                          : fmt::format("CASE answer_index{} ELSE c{} END", cases, column));
+      const std::string value =
+          fmt::format("c{}::{}", column, GetTableType(report_.columns.column_types[column]).name);
+      expressions.push_back(cases.empty() ? value
+                                          : fmt::format("CASE answer_index{} ELSE {} END", cases, value));
     }
     expressions.emplace_back("row_number");
     for (const MetadataColumn& column : kMetadataColumns)
@@ -159,6 +168,14 @@ class TableBuilder {
 
 }  // namespace
 
+void RestoreComputedTypes(RowSet& columns, const RowSet& computed_columns) {
+  if (columns.column_names != computed_columns.column_names) return;
+  for (size_t index = 0; index < columns.column_types.size(); ++index) {
+    const SqlType& type = computed_columns.column_types[index];
+    if (columns.column_types[index] == GetStoredType(type)) columns.column_types[index] = GetTableType(type);
+  }
+}
+
 RowSet MakeTableColumns(const ReleasedReport& report) {
   RowSet columns;
   const auto add_column = [&](std::string_view name, const SqlType& type) {
@@ -171,7 +188,7 @@ RowSet MakeTableColumns(const ReleasedReport& report) {
     std::string name = names[index];
     while (IsReservedName(name) || FindColumn(names, name).value_or(index) != index)
       name.insert(0, kRenamePrefix);
-    add_column(name, GetStoredType(report.columns.column_types[index]));
+    add_column(name, GetTableType(report.columns.column_types[index]));
   }
   add_column(kRowNumberColumn, kBigintType);
   for (const MetadataColumn& column : kMetadataColumns) add_column(column.name, kVarcharType);

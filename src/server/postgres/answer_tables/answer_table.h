@@ -28,4 +28,8 @@ RowSet MakeTableColumns(const ReleasedReport& report);
 void CreateAnswerTable(DuckDbConnection& connection, const ReleasedReport& report,
                        const LoadedAnswers& answers);
 
+// An answer holds a FLOAT, an INTERVAL and the like as text. Gives its `columns` those types again.
+// `computed_columns` are those of its report, and are ignored if they have other names.
+void RestoreComputedTypes(RowSet& columns, const RowSet& computed_columns);
+
 }  // namespace tercet::postgres

@@ -64,3 +64,27 @@ def case_frame_that_starts_after_its_end(federation: Federation) -> None:
     with open_report(federation, sql.format("loans")) as connection:
         check_sql(connection, "SELECT id, row_count FROM answers.report ORDER BY id", None, expected_rows)
         check_sql(connection, sql.format("answers.report") + " ORDER BY id", None, expected_rows)
+
+
+def case_columns_that_an_answer_holds_as_text(federation: Federation) -> None:
+    """FLOAT, INTERVAL and TIME columns sort and compare by value, and are output as the same text."""
+    report_sql = """SELECT id, (id + 4.1)::FLOAT AS rate, (id + 4) * INTERVAL 1 DAY AS duration,
+                           make_time(id + 5, 0, 0) AS opening, (id + 4)::VARCHAR AS code FROM loans"""
+    statements = {
+        "SELECT max(rate), min(rate), max(duration), max(code) FROM {}": ("13.1", "4.1", "13 days", "9"),
+        "SELECT id, rate, duration, opening FROM {} ORDER BY duration DESC LIMIT 1": (
+            9,
+            "13.1",
+            "13 days",
+            "14:00:00",
+        ),
+        "SELECT count(*) FROM {} WHERE duration > '9 days' AND rate > 10 AND opening > '9:00'": (4,),
+        "SELECT max(rate), max(duration) FROM {} WHERE id < (FROM range(9, 10) LIMIT (SELECT 1))": (
+            "12.1",
+            "12 days",
+        ),
+    }
+    with open_report(federation, report_sql) as connection:
+        for sql, expected_row in statements.items():
+            check_sql(connection, sql.format("answers.report"), None, [expected_row])
+        check_sql(connection, "SELECT count(*) FROM answers.report WHERE rate > %s", ["10"], [(4,)])

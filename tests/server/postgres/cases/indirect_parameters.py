@@ -49,6 +49,7 @@ def case_cast_of_computed_value(federation: Federation) -> None:
             ("max((%s + 0)::numeric(9,2))", "0.12345", "0.12"),
             ("max(CAST(%s + 0 AS numeric(9,2)))", "0.12345", "0.12"),
             ("round(max(share) * %s, 2)::numeric", "0.12345", "0.28"),
+            ("round((max(share) * %s)::numeric, 2)", "0.12345", "0.28"),
             ("sum(share) FILTER (share > %s)::numeric", "0.12345", "11.25"),
         ):
             check_sql(connection, sql.format(expression), [Decimal(value)], [(Decimal(expected_text),)])
