@@ -4,5 +4,5 @@
 - **Symptom.** With `same(a) AS a`, `SELECT same(id) AS k, sum(amount) AS id ... GROUP BY 1 HAVING id > 1` filtered by the column instead of the sum. So did `GROUP BY k`. `ROLLUP (same(id), id)` had one key instead of two.
 - **Cause.** The check of bug 846 saw only the calls that GROUP BY spells out, and only HAVING.
 - **Fix.** It also sees the outputs that a position or an alias names, and grouping sets. These queries get the last level of expansion of bug 872.
-- **Test.** `ExpansionTest.KeepsAGroupedCallApartFromItsColumn`.
+- **Tests.** `grouped_macro_calls.alias_beside_key_by_position` and `ExpansionTest.KeepsAGroupedCallApartFromItsColumn`.
 - **Cost.** The affected queries have a new text, and need a new approval.

@@ -34,3 +34,9 @@ def case_column_in_aggregate_of_having(federation: Federation) -> None:
     """Inside an aggregate, the name is the column's and not the alias."""
     sql = "SELECT sum(amount) AS g FROM loans GROUP BY same(g) HAVING sum(g) > 0"
     check_grouped_query(federation, sql, [["25"]])
+
+
+def case_alias_beside_key_by_position(federation: Federation) -> None:
+    """The key is the call and not the column, so HAVING reads the alias."""
+    sql = "SELECT same(g) AS k, sum(amount) AS g FROM loans GROUP BY 1 HAVING g > 1 ORDER BY k"
+    check_grouped_query(federation, sql, [["0", "25"], ["1", "25"]])
