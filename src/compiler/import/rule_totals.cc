@@ -172,41 +172,63 @@ class TermCarrier {
     return expanded;
   }
 
-  // The rows, which also output their operands and those terms.
+  // For each operand of another function within those values, the number of rows in which it is not 0.
+  std::vector<Summand> AddOperandCounts(const std::vector<Summand>& summands) {
+    std::vector<Summand> counts;
+    for (const Summand& summand : summands) {
+      const std::optional<AggregateCall> call = FindCall(summand.value);
+      if (!call) continue;
+      const Summand argument = ParseSummand(call->arguments[0], inner_rows_.definitions);
+      const TermCollector collector(inner_rows_, argument);
+      std::vector<Summand> parts = collector.terms;
+      parts.push_back(argument);
+      std::ranges::copy(collector.operands, std::back_inserter(parts));
+      std::vector<ExpressionPtr> row_counts;
+      for (const Summand& count : inner_->AddOperandCounts(parts)) row_counts.push_back(MakeTermValue(count));
+      for (const Summand& operand : collector.operands)
+        row_counts.push_back(MakeCast(ListDivisions({operand}).front().MakeContribution(), kBigintType));
+      const AggregateCall sum{.function = kSum, .arguments = {nullptr}, .filter = call->filter};
+      for (const ExpressionPtr& row_count : row_counts)
+        counts.push_back({.conditions = summand.conditions, .value = AddOutput(sum, row_count)});
+    }
+    return counts;
+  }
+
+  // The rows, which also output their operands and the added columns.
   PlanPtr BuildPlan() const { return ExposeOperands(rows_, scan_, BuildSource()).plan; }
 
  private:
-  std::vector<ExpressionPtr> AddTerms(const ExpressionPtr& value) {
-    if (!inner_ || !IsColumn(value)) return {value};
+  // What computes `value` from the source's input. std::nullopt for a count, and for any other column.
+  std::optional<AggregateCall> FindCall(const ExpressionPtr& value) const {
+    if (!inner_ || !value || !IsColumn(value)) return std::nullopt;
     const auto column = std::ranges::find(source_->columns, value->column, &PlanColumn::id);
-    if (column == source_->columns.end()) return {value};
+    if (column == source_->columns.end()) return std::nullopt;
     const auto index = static_cast<size_t>(column - source_->columns.begin());
+    if (!aggregate_) return AggregateCall{kMin, {union_values_[index]}};
     // A term of a group has one value in it, if it has no other terms.
-    AggregateCall call{kMin};
-    if (!aggregate_) {
-      call.arguments = {union_values_[index]};
-    } else if (index < aggregate_->groups.size()) {
-      call.arguments = {aggregate_->groups[index]};
-    } else {
-      call = aggregate_->calls[index - aggregate_->groups.size()];
-    }
-    if (IsCount(call)) return {value};
-    const Summand argument = ParseSummand(call.arguments[0], inner_rows_.definitions);
+    if (index < aggregate_->groups.size()) return AggregateCall{kMin, {aggregate_->groups[index]}};
+    const AggregateCall& call = aggregate_->calls[index - aggregate_->groups.size()];
+    return IsCount(call) ? std::nullopt : std::optional(call);
+  }
+
+  std::vector<ExpressionPtr> AddTerms(const ExpressionPtr& value) {
+    const std::optional<AggregateCall> call = FindCall(value);
+    if (!call) return {value};
+    const Summand argument = ParseSummand(call->arguments[0], inner_rows_.definitions);
     const std::vector<Summand> terms = inner_->ExpandSummands(ListInnerTerms(inner_rows_, argument));
     const bool is_own_term = terms.size() == 1 && terms[0].value == argument.value && !argument.is_scaled;
     if (is_own_term || terms.empty() ||
-        std::set{kBitAnd, kBitOr, kBitXor, kRegrCount, kList, kStringAgg}.contains(call.function))
+        std::set{kBitAnd, kBitOr, kBitXor, kRegrCount, kList, kStringAgg}.contains(call->function))
       return {value};
     std::vector<ExpressionPtr> outputs;
-    for (const Summand& term : terms) {
-      const ExpressionPtr term_value = MakeTermValue(term);
-      outputs.push_back(aggregate_ ? AddCall(call, term_value) : AddUnionValue(term_value));
-    }
+    outputs.reserve(terms.size());
+    for (const Summand& term : terms) outputs.push_back(AddOutput(*call, MakeTermValue(term)));
     return outputs;
   }
 
-  // The output of `call` with the first argument `value`.
-  ExpressionPtr AddCall(AggregateCall call, const ExpressionPtr& value) {
+  // The output of `call` with the first argument `value`. A union outputs `value` itself.
+  ExpressionPtr AddOutput(AggregateCall call, const ExpressionPtr& value) {
+    if (!aggregate_) return AddUnionValue(value);
     const bool is_sum = call.function == kSum;
     call.arguments[0] = is_sum ? value : MakeCast(value, kDoubleType);
     std::vector<AggregateCall>& calls = aggregate_->calls;
@@ -325,6 +347,7 @@ RuleTotals ListRuleTotals(const Aggregate& aggregate, const PlanPtr& input, cons
                              !Intersects(GetColumns(summand.value), rows.derived_columns));
   });
   carrier.ExpandSummands(operands);
+  std::ranges::copy(carrier.AddOperandCounts(summands), std::back_inserter(operands));
   const std::vector<Summand> inner_terms = carrier.ExpandSummands(summands);
   const std::vector<ExpressionPtr> values = ListValues(summands);
   if (std::max({values.size(), ListValues(operands).size(), ListValues(inner_terms).size()}) > kMaxValueCount)

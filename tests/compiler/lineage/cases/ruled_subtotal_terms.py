@@ -54,3 +54,8 @@ def case_terms_below_several_operators(federation: Federation) -> None:
         for argument, expected_banks in (("amount * 5 - paid * 2", "12"), ("amount * 5 - n0 * 2", "123")):
             sql = f"SELECT bank, sum(x), sum(y) FROM ({subtotals.format(argument)})"
             check_banks(federation, sql, expected_banks)
+
+
+def case_operand_of_product(federation: Federation) -> None:
+    """The first total minus twice the second is a multiple of the arrears."""
+    check_single_arrears_are_hidden(federation, "sum(2 * amount * (1 + (amount - paid)))", "sum(amount)")
