@@ -6,6 +6,7 @@
 #include <set>
 
 #include "common/error.h"
+#include "compiler/import/cleartext_types.h"
 
 namespace tercet::importer {
 namespace {
@@ -57,6 +58,7 @@ SqlType ImportType(const Json& type) {
   const std::string& name = GetString(type, "id");
   const Json& details = type.at("type_info");
   if (name == "NULL") return ParseType("INTEGER");
+  if (HasValue(type, kPermittedTimeZoneKey)) return ParseType(name);
   if (name.ends_with("WITH TIME ZONE") || name.ends_with("TZ")) {
     RefuseConstruct("a value that depends on the clock or the time zone",
                     "use DATE or TIMESTAMP literals and columns");

@@ -16,6 +16,10 @@ struct ImportOptions {
   // The order of a subquery also breaks the ties of an ORDER BY, of an ordered call, and of arg_min, arg_max
   // and mode. On shares, each further sort key would have a cost.
   bool breaks_ties_by_input_order = false;
+  // Accepts TIMESTAMPTZ, in the time zone of the databases, and the collations of cleartext_types.h.
+  bool permits_cleartext_types = false;
+  // Accepts any aggregate over a RANGE or GROUPS offset, through BuildJoinedRangeWindow.
+  bool joins_frames = false;
   // If set, replaces ExpandRecursiveCte. Returns the rows of the CTE, with their position as one more column.
   std::function<PlanPtr(importer::PlanBuilder&, const importer::RecursiveCte&)> list_recursive_rows;
 };

@@ -3,6 +3,7 @@
 #include "common/error.h"
 #include "compiler/import/aggregate_importer.h"
 #include "compiler/import/bound_groups.h"
+#include "compiler/import/cleartext_types.h"
 #include "compiler/import/decimal_remainders.h"
 #include "compiler/import/descending_quantiles.h"
 #include "compiler/import/operator_importer.h"
@@ -26,15 +27,18 @@ SqlType ParseAnswerType(const std::string& name) {
 
 }  // namespace
 
-BoundQuery BindQuery(PublicDatabase& database, const Federation& federation, const std::string& sql) {
+BoundQuery BindQuery(PublicDatabase& database, const Federation& federation, const std::string& sql,
+                     const ImportOptions& options) {
   BoundQuery bound;
   try {
-    const importer::Json syntax_tree = importer::CheckStatement(database, sql);
+    const importer::Json syntax_tree =
+        importer::CheckStatement(database, sql, options.permits_cleartext_types);
     importer::Json document = importer::ParseSerializerOutput(database.SerializePlan(sql), sql);
     importer::CheckDescendingQuantiles(document.at("plans").at(0), syntax_tree);
     importer::MarkDecimalRemainders(document.at("plans").at(0), syntax_tree);
     importer::CorrectGroupKeys(document.at("plans").at(0), sql);
     importer::RestoreListOrders(document.at("plans").at(0));
+    if (options.permits_cleartext_types) importer::PermitCleartextTypes(document.at("plans").at(0));
     bound.plan = std::make_shared<const importer::Json>(std::move(document.at("plans").at(0)));
     bound.read_columns = importer::ListReadColumns(*bound.plan, federation);
   } catch (const importer::Json::exception& error) {

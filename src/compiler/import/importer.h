@@ -25,7 +25,8 @@ struct BoundQuery {
 // Needs no snapshot, and evaluates no table. `database` must have been created from a catalog of
 // `federation`. Throws UserError unless `sql` is one SELECT statement that DuckDB binds; only the import
 // tells whether it is supported.
-BoundQuery BindQuery(PublicDatabase& database, const Federation& federation, const std::string& sql);
+BoundQuery BindQuery(PublicDatabase& database, const Federation& federation, const std::string& sql,
+                     const ImportOptions& options = {});
 
 // The plan has no subqueries, CTEs, grouping sets, right joins or constant subexpressions, and its columns
 // are not pruned. `database` must have been created from `catalog`. Throws UserError, naming the cause

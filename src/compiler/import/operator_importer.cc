@@ -10,6 +10,7 @@
 #include "compiler/import/disclosure_rules.h"
 #include "compiler/import/function_allow_list.h"
 #include "compiler/import/grouping_sets.h"
+#include "compiler/import/joined_frames.h"
 #include "compiler/import/ordering.h"
 #include "compiler/import/read_columns.h"
 #include "compiler/import/recursive_cte.h"
@@ -414,11 +415,17 @@ Relation OperatorImporter::ImportWindow(const Json& json) {
         has_ordered_rows && has_one_order ? AppendTieOrder(first.order, input) : std::vector<SortKey>();
     if (result.order_source == OrderSource::kListing) result.order_source = OrderSource::kOrderBy;
   }
+  const PlanPtr window_input = result.plan;
   for (const WindowGroup& group : groups) {
-    const Relation outputs =
-        group.counts_groups ? BuildGroupsWindow(builder_, result.plan, group.window, group.types)
-        : group.bounds ? BuildRangeWindow(builder_, result.plan, group.window, *group.bounds, group.types)
-                       : MakeRelation(builder_.AddWindow(result.plan, group.window, group.types));
+    const bool is_joined =
+        options_.joins_frames && (group.counts_groups || group.bounds) && !HasPlaceholder(window_input);
+    RangeWindowBuilder& build_range_window = is_joined ? BuildJoinedRangeWindow : BuildRangeWindow;
+    const PlanPtr rows = is_joined ? window_input : result.plan;
+    Relation outputs =
+        group.counts_groups ? BuildGroupsWindow(builder_, rows, group.window, group.types, build_range_window)
+        : group.bounds      ? build_range_window(builder_, rows, group.window, *group.bounds, group.types)
+                            : MakeRelation(builder_.AddWindow(rows, group.window, group.types));
+    if (rows != result.plan) outputs = JoinPeerResults(builder_, result.plan, group.window, outputs);
     result.plan = outputs.plan;
     size_t column = outputs.columns.size() - group.types.size();
     for (const size_t index : group.output_indexes) result.columns[index] = outputs.columns[column++];

@@ -226,7 +226,7 @@ Relation BuildRangeWindow(PlanBuilder& builder, const PlanPtr& input, const Wind
 }
 
 Relation BuildGroupsWindow(PlanBuilder& builder, const PlanPtr& input, Window window,
-                           const std::vector<SqlType>& call_types) {
+                           const std::vector<SqlType>& call_types, RangeWindowBuilder& build_range_window) {
   // Above any row count, and too small to overflow a sum with a rank.
   constexpr int64_t kMaxOffset = int64_t{1} << 48;
   const PlanPtr ranked = builder.AddWindow(
@@ -241,8 +241,8 @@ Relation BuildGroupsWindow(PlanBuilder& builder, const PlanPtr& input, Window wi
   };
   const WindowFrame& frame = window.calls.front().frame;
   window.order = {{rank}};
-  return BuildRangeWindow(builder, ranked, window, {make_bound(frame.start), make_bound(frame.end)},
-                          call_types);
+  return build_range_window(builder, ranked, window, {make_bound(frame.start), make_bound(frame.end)},
+                            call_types);
 }
 
 }  // namespace tercet::importer

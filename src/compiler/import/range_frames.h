@@ -28,8 +28,10 @@ struct RangeBounds {
 Relation BuildRangeWindow(PlanBuilder& builder, const PlanPtr& input, const Window& window,
                           const RangeBounds& bounds, const std::vector<SqlType>& call_types);
 
+using RangeWindowBuilder = decltype(BuildRangeWindow);
+
 // Likewise for calls whose common frame counts peer groups: a RANGE frame over dense_rank().
 Relation BuildGroupsWindow(PlanBuilder& builder, const PlanPtr& input, Window window,
-                           const std::vector<SqlType>& call_types);
+                           const std::vector<SqlType>& call_types, RangeWindowBuilder& build_range_window);
 
 }  // namespace tercet::importer

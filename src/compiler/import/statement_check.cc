@@ -60,13 +60,15 @@ void CheckCount(size_t count, size_t limit, std::string_view unit, std::string_v
 
 class SyntaxTreeChecker {
  public:
+  explicit SyntaxTreeChecker(bool permits_collations) : permits_collations_(permits_collations) {}
+
   // Returns an estimate of the expression nodes that the binder makes of `node`.
   size_t CheckNode(const Json& node, size_t depth) {
     if (!node.is_structured()) return 0;
     const bool has_type = node.is_object() && node.contains("type") && node.at("type").is_string();
     const std::string type = has_type ? GetString(node, "type") : "";
     if (has_type) {
-      CheckConstruct(node, type);
+      if (type != "COLLATE" || !permits_collations_) CheckConstruct(node, type);
       if (++depth > kMaxNestingDepth) RefuseNesting();
       CountConstruct(node, type);
     }
@@ -118,6 +120,7 @@ class SyntaxTreeChecker {
     return size;
   }
 
+  const bool permits_collations_;
   size_t relation_count_ = 0;
   size_t join_count_ = 0;
   size_t window_call_count_ = 0;
@@ -169,7 +172,7 @@ Json ParseSerializerOutput(const std::string& output, const std::string& sql) {
                               FormatPosition(document, sql), message));
 }
 
-Json CheckStatement(PublicDatabase& database, const std::string& sql) {
+Json CheckStatement(PublicDatabase& database, const std::string& sql, bool permits_collations) {
   if (sql.size() > kMaxSqlBytes) {
     throw UserError(
         fmt::format("the query has {} bytes, above the limit of {}; move long lists into a public table",
@@ -181,7 +184,7 @@ Json CheckStatement(PublicDatabase& database, const std::string& sql) {
     throw UserError(fmt::format("the query has {} statements; submit exactly one SELECT statement per query",
                                 statements.size()));
   }
-  SyntaxTreeChecker().CheckNode(statements, 0);
+  SyntaxTreeChecker(permits_collations).CheckNode(statements, 0);
   return statements;
 }
 

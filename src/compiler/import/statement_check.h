@@ -18,8 +18,8 @@ inline constexpr size_t kMaxRelationCount = 300;
 inline constexpr size_t kMaxExpressionCount = 100'000;
 
 // Throws UserError unless `sql` is one SELECT statement within the limits above, without table functions,
-// sampling or collations. Returns its syntax tree.
-Json CheckStatement(PublicDatabase& database, const std::string& sql);
+// sampling or, unless `permits_collations`, collations. Returns its syntax tree.
+Json CheckStatement(PublicDatabase& database, const std::string& sql, bool permits_collations = false);
 
 // The output of json_serialize_sql for `sql`, also if it has a star among the columns of an UNPIVOT.
 std::string SerializeSyntaxTree(PublicDatabase& database, const std::string& sql);

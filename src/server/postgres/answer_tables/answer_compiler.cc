@@ -8,6 +8,7 @@
 #include "compiler/import/importer.h"
 #include "compiler/import/statement_check.h"
 #include "compiler/passes/aggregation/aggregate_algebra.h"
+#include "compiler/passes/normalize/determine_group_keys.h"
 #include "compiler/passes/normalize/unify_repeated_subplans.h"
 #include "compiler/passes/numeric/double_sums.h"
 #include "plan/canonical_plan.h"
@@ -78,7 +79,7 @@ PlanPtr ApplyDefiningPasses(const PlanPtr& imported, PlanAnalyzer& analyzer) {
   Decisions decisions;
   PassContext context{analyzer, decisions};
   PlanPtr plan = CopyWithFreshIds(imported, context.next_column_id);
-  for (const auto pass : {UnifyRepeatedSubplans, ExpandAllDoubleSums})
+  for (const auto pass : {UnifyRepeatedSubplans, DetermineGroupKeys, ExpandAllDoubleSums})
     plan = PruneColumns(MakeProjection(pass(plan, context), plan->columns, {}), GetColumnIds(plan->columns));
   return TransformBottomUp(plan, MoveFiltersIntoArguments);
 }
@@ -93,20 +94,23 @@ auto ReportRefusalAsUnsupported(const Function& function) {
 }
 
 CompiledAnswerQuery ImportAnswerQuery(PublicDatabase& database, const AnswerSchema& ordinal_schema,
-                                      const std::string& sql) {
+                                      const std::string& sql, bool joins_frames) {
   AnswerCatalog catalog;
   for (const auto& [name, columns] : ordinal_schema) catalog.AddTable(name, columns);
-  ReportRefusalAsUnsupported([&] { return importer::CheckStatement(database, sql); });
-  const BoundQuery bound = BindQuery(database, catalog.GetCatalog().federation, sql);
   const PlanMapper apply_passes = [&](const PlanPtr& imported) {
     PlanAnalyzer analyzer(catalog.GetCatalog(), database);
     return ApplyDefiningPasses(imported, analyzer);
   };
   const ImportOptions options{
       .breaks_ties_by_input_order = true,
+      .permits_cleartext_types = true,
+      .joins_frames = joins_frames,
       .list_recursive_rows = [&](importer::PlanBuilder& builder, const importer::RecursiveCte& cte) {
         return catalog.AddRecursiveCte(builder, cte, apply_passes);
       }};
+  ReportRefusalAsUnsupported(
+      [&] { return importer::CheckStatement(database, sql, /*permits_collations=*/true); });
+  const BoundQuery bound = BindQuery(database, catalog.GetCatalog().federation, sql, options);
   const PlanPtr plan = ReportRefusalAsUnsupported(
       [&] { return apply_passes(ImportUnruledQuery(database, catalog.GetCatalog(), bound, options).root); });
   return {{bound.column_names, bound.column_types}, plan, std::move(catalog)};
@@ -156,13 +160,17 @@ std::string FormatAnswerDefinitions(const AnswerSchema& schema, int64_t unix_tim
 CompiledAnswerQuery CompileAnswerQuery(const AnswerSchema& schema, const std::string& sql,
                                        int64_t unix_time) {
   const AnswerSchema ordinal_schema = AddOrdinalColumns(schema);
-  PublicDatabase database(FormatTimeMacros(unix_time) + FormatOrderedViews(ordinal_schema));
+  PublicDatabase database(FormatTimeMacros(unix_time) + FormatOrderedViews(ordinal_schema) +
+                          "SET GLOBAL TimeZone = 'UTC'");
   try {
-    return ImportAnswerQuery(database, ordinal_schema, sql);
+    return ImportAnswerQuery(database, ordinal_schema, sql, /*joins_frames=*/false);
   } catch (const PostgresError& error) {
-    if (error.GetCode() != sqlstate::kFeatureNotSupported || !CanEvaluateDirectly(database, sql)) throw;
-    return MakeDirectQuery(database, sql);
+    if (error.GetCode() != sqlstate::kFeatureNotSupported) throw;
   }
+  // DuckDB's own windows are faster than a join of each frame with its rows.
+  return CanEvaluateDirectly(database, sql)
+             ? MakeDirectQuery(database, sql)
+             : ImportAnswerQuery(database, ordinal_schema, sql, /*joins_frames=*/true);
 }
 
 }  // namespace tercet::postgres

@@ -6,6 +6,9 @@ from changing_answer_tables import DATES, check_error, open_report, run_report, 
 from clients import check_sql, execute_sql, open_connection
 from support import Federation, check_condition, check_success
 
+# The importer refuses this LIMIT, so DuckDB evaluates the statement as written.
+DIRECT_TABLE = "(FROM answers.report LIMIT (SELECT 100))"
+
 
 def case_row_order(federation: Federation) -> None:
     """Calls without ORDER BY read the rows by business date, and then in the order of the report."""
@@ -71,7 +74,7 @@ def case_forms_that_reports_refuse(federation: Federation) -> None:
         'SELECT id FROM {} ORDER BY name COLLATE "C" DESC LIMIT 1': 7,
         "SELECT count(*) FROM (FROM {} LIMIT (SELECT 3))": 3,
         "SELECT max(lpad('', id, 'x')) FROM {}": "x" * 9,
-        "SELECT floor(cbrt(3375 + min(id))) FROM {} WHERE name COLLATE \"C\" > ''": 15,
+        "SELECT floor(cbrt(3375 + min(id))) FROM (FROM {} LIMIT (SELECT 100))": 15,
     }
     corrected_statements = [
         "SELECT sum(id * 0.1::DOUBLE) FROM {}",
@@ -87,8 +90,7 @@ def case_forms_that_reports_refuse(federation: Federation) -> None:
         for sql, value in statements.items():
             check_sql(connection, sql.format("answers.report"), None, [(value,)])
         for sql in corrected_statements:
-            table = "(FROM answers.report WHERE name COLLATE \"C\" > '')"
-            check_error(execute_sql(connection, sql.format(table)), "0A000")
+            check_error(execute_sql(connection, sql.format(DIRECT_TABLE)), "0A000")
 
 
 def case_date_function_of_parameter(federation: Federation) -> None:
@@ -109,6 +111,53 @@ def case_moving_average_of_doubles(federation: Federation) -> None:
         check_sql(connection, sql, None, [(0.5,)])
 
 
+def case_aggregates_over_range_offsets(federation: Federation) -> None:
+    """Sums of DOUBLEs and moments are exact over RANGE and GROUPS offsets, also for NULL keys."""
+    windows = {
+        "sum(x) OVER (ORDER BY n RANGE BETWEEN 1 PRECEDING AND UNBOUNDED FOLLOWING)": [12, 45, 45, 30],
+        "sum(x) OVER (ORDER BY n RANGE BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)": [45, None, 15, 23],
+        "sum(x) FILTER (x > 2) OVER (ORDER BY n DESC GROUPS 1 PRECEDING)": [26, 20, 16, 10],
+        "count(*) OVER (ORDER BY n RANGE BETWEEN 2 FOLLOWING AND 3 FOLLOWING)": [3, 2, 0, 0],
+        "var_pop(x) OVER (PARTITION BY n ORDER BY id RANGE BETWEEN CURRENT ROW AND 4 FOLLOWING)": [4] * 4,
+        "sum(0.1::DOUBLE) OVER (ORDER BY id RANGE BETWEEN 9 PRECEDING AND 9 FOLLOWING)": [1.0] * 4,
+    }
+    sql = f"SELECT {', '.join(windows)} FROM answers.report ORDER BY id LIMIT 4"
+    with open_report(
+        federation, "SELECT id, id::DOUBLE AS x, nullif(id % 4, 0) AS n FROM loans"
+    ) as connection:
+        check_sql(connection, sql, None, list(zip(*windows.values(), strict=True)))
+
+
+def case_corrections_beside_time_zone_and_collation(federation: Federation) -> None:
+    """A time zone or a collation leaves a statement its exact sums and the order of the report."""
+    sql = """SELECT sum(share), stddev(share), string_agg(id, '')
+             FROM answers.report LEFT JOIN (VALUES (1), (2)) s(x) ON id = x WHERE {}"""
+    report_sql = "SELECT id, 0.1::DOUBLE AS share, 'é' AS code FROM loans ORDER BY id DESC"
+    with open_report(federation, report_sql) as connection:
+        for condition in (
+            "business_date = '2027-01-01T01:00:00+01:00'::timestamptz",
+            "hour(business_date::timestamptz + INTERVAL 3 HOUR) = 3",
+            "code COLLATE \"C\" > 'z'",
+            "code COLLATE nocase = 'É'",
+            "code COLLATE noaccent = 'e'",
+        ):
+            check_sql(connection, sql.format(condition), None, [(1.0, 0.0, "9876543210")])
+
+
+def case_corrections_beside_unnest(federation: Federation) -> None:
+    """`unnest` of a column leaves a statement its sums of DOUBLEs."""
+    sql = "SELECT sum(share) FROM answers.report, unnest(string_split(codes, ','))"
+    with open_report(federation, "SELECT id, 0.5::DOUBLE AS share, 'a,b' AS codes FROM loans") as connection:
+        check_sql(connection, sql, None, [(10.0,)])
+
+
+def case_sign_of_grouped_zero(federation: Federation) -> None:
+    """A filter on the sign of a key keeps or removes the whole group of 0.0 and -0.0."""
+    select = "SELECT count(*) FROM answers.report GROUP BY z HAVING"
+    with open_report(federation, "SELECT id, round((id - 5) / 20) AS z FROM loans") as connection:
+        check_sql(connection, f"SELECT ({select} signbit(z)), ({select} NOT signbit(z))", None, [(None, 10)])
+
+
 def case_moments_of_many_columns(federation: Federation) -> None:
     """The means, deviations and extremes of 120 DOUBLE columns of 10 rows stay within the memory limit."""
     columns = ", ".join(f"id * 0.37::DOUBLE * {index + 1} AS c{index}" for index in range(120))
@@ -122,8 +171,11 @@ def case_moments_of_many_columns(federation: Federation) -> None:
 
 def case_forms_that_duckdb_answers_wrongly(federation: Federation) -> None:
     """TRY in a branch, and a count over a frame with a negative offset, are never evaluated as written."""
-    count_sql = """SELECT min(c) FROM (SELECT count(*) OVER (ORDER BY id ROWS BETWEEN {}) AS c
-                   FROM answers.report WHERE code COLLATE "C" > '')"""
+    count_sql = (
+        "SELECT min(c) FROM (SELECT count(*) OVER (ORDER BY id ROWS BETWEEN {}) AS c FROM "
+        + DIRECT_TABLE
+        + ")"
+    )
     with open_report(federation, "SELECT id, if(id = 7, 'x', id::VARCHAR) AS code FROM loans") as connection:
         for sql in (
             "SELECT CASE WHEN id < 5 THEN TRY(code::INTEGER) END FROM answers.report",
@@ -136,8 +188,8 @@ def case_forms_that_duckdb_answers_wrongly(federation: Federation) -> None:
 
 
 def case_pattern_that_splits_a_character(federation: Federation) -> None:
-    """A computed pattern works beside COLLATE, and fails as in a report if it returns part of a character."""
-    sql = "SELECT {} FROM answers.report WHERE id = 1 AND name COLLATE \"C\" > ''"
+    """A computed pattern works in direct evaluation, and fails if it returns part of a character."""
+    sql = "SELECT {} FROM " + DIRECT_TABLE + " WHERE id = 1"
     with open_report(federation, "SELECT id, name FROM loans") as connection:
         for call in (
             r"regexp_extract('é', '\' || 'C')",
