@@ -1,15 +1,17 @@
-"""The checks of a lakehouse table's Parquet files that the worker cannot make on re-encoded rows."""
+"""The checks of a lakehouse table's data files that the worker cannot make on re-encoded rows."""
 
 from collections.abc import Collection, Iterator
 
 import pyarrow
 import pyarrow.compute
+import pyarrow.orc
 import pyarrow.parquet
 
 from connector_request import UserError
 
 CALENDAR_KEY_PREFIXES = (b"org.apache.spark.", b"writer.date.proleptic")
 GREGORIAN_START_MICROSECONDS = -12219292800 * 10**6  # 1582-10-15
+LOST_NANOSECONDS_MESSAGE = "has nanoseconds, which would be lost; round them"
 # For pyarrow.dataset.ParquetFileFormat. In nanoseconds, INT96 timestamps would overflow after the year 2262.
 READ_OPTIONS = {"coerce_int96_timestamp_unit": "us", "page_checksum_verification": True}
 
@@ -43,15 +45,43 @@ def check_timestamps(
         microseconds = values if is_int96 else pyarrow.compute.divide(values, 1000)
         # Both sides wrap around alike.
         if not pyarrow.compute.multiply(microseconds, 1000).equals(nanoseconds):
-            raise UserError(
-                f"column {column.path} of {name} has nanoseconds, which would be lost; round them"
-            )
+            raise UserError(f"column {column.path} of {name} {LOST_NANOSECONDS_MESSAGE}")
         earliest = pyarrow.compute.min(microseconds).as_py()
         if is_int96 and is_julian and earliest is not None and earliest < GREGORIAN_START_MICROSECONDS:
             raise UserError(
                 f"column {column.path} of {name} has a value before 1582-10-15 in the legacy calendar of "
                 "Spark and Hive, so it would shift; rewrite it with int96RebaseModeInWrite set to CORRECTED"
             )
+
+
+def has_nanoseconds(values: pyarrow.Array) -> bool:
+    if pyarrow.types.is_struct(values.type):
+        return any(map(has_nanoseconds, values.flatten()))
+    if pyarrow.types.is_nested(values.type):
+        return has_nanoseconds(values.values)
+    return pyarrow.types.is_timestamp(values.type) and bool(
+        pyarrow.compute.any(pyarrow.compute.nanosecond(values).cast(pyarrow.bool_())).as_py()
+    )
+
+
+def check_orc_file(
+    file: pyarrow.NativeFile, name: str, expected_row_count: int, column_names: Collection[str]
+) -> None:
+    """`column_names` are read in microseconds."""
+    reader = pyarrow.orc.ORCFile(file)
+    check_row_count(name, reader.nrows, expected_row_count)
+    for field in reader.schema:
+        if field.name not in column_names or "timestamp[" not in str(field.type):
+            continue
+        for index in range(reader.nstripes):
+            try:
+                values = reader.read_stripe(index, [field.name]).column(0)
+            except pyarrow.ArrowInvalid as error:  # such as a year after 2262
+                raise UserError(
+                    f"column {field.name} of {name} cannot be read: {error}; rewrite the file as Parquet"
+                ) from error
+            if has_nanoseconds(values):
+                raise UserError(f"column {field.name} of {name} {LOST_NANOSECONDS_MESSAGE}")
 
 
 def check_data_file(

@@ -7,7 +7,6 @@ from typing import Any
 
 import pyarrow.dataset
 import pyarrow.fs
-import pyarrow.orc
 from pyiceberg.catalog.noop import NoopCatalog
 from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.exceptions import NoSuchTableError
@@ -28,7 +27,7 @@ from pyiceberg.transforms import IdentityTransform
 from pyiceberg.types import TimestampNanoType, TimestamptzNanoType
 
 from connector_request import Request, Result, UserError
-from data_file_checks import READ_OPTIONS, check_data_file, check_row_count
+from data_file_checks import READ_OPTIONS, check_data_file, check_orc_file
 from iceberg_manifests import list_tasks
 from object_store import STORE_KEYS, ObjectStore
 from parquet_output import ShardWriter
@@ -142,9 +141,8 @@ def check_file(table: Table, file: Any, projection: Schema) -> dict[bytes, bytes
     """`file` has rows or deletes. Return the marks of its calendar."""
     name = PurePosixPath(file.file_path).name
     with table.io.new_input(file.file_path).open() as stream:
-        if file.file_format == FileFormat.ORC:
-            check_row_count(name, pyarrow.orc.ORCFile(stream).nrows, file.record_count)
-        if file.file_format != FileFormat.PARQUET:
+        is_orc = file.file_format == FileFormat.ORC
+        if not is_orc and file.file_format != FileFormat.PARQUET:
             return {}
         field_ids = {
             field.field_id
@@ -153,11 +151,15 @@ def check_file(table: Table, file: Any, projection: Schema) -> dict[bytes, bytes
         }
         column_names = []
         if field_ids:
-            arrow_schema = pyarrow.dataset.ParquetFileFormat().make_fragment(stream).physical_schema
+            file_format = pyarrow.dataset.OrcFileFormat() if is_orc else pyarrow.dataset.ParquetFileFormat()
+            arrow_schema = file_format.make_fragment(stream).physical_schema
             file_schema = pyarrow_to_schema(
                 arrow_schema, table.name_mapping(), downcast_ns_timestamp_to_us=True
             )
             column_names = [field.name for field in file_schema.fields if field.field_id in field_ids]
+        if is_orc:
+            check_orc_file(stream, name, file.record_count, column_names)
+            return {}
         return check_data_file(stream, name, file.record_count, column_names)
 
 

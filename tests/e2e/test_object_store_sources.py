@@ -235,6 +235,39 @@ def test_iceberg_table_that_was_migrated_from_hive_keeps_its_values(bank, lake):
     assert bank.query_row("count(amount), sum(amount), min(sold_at)") == "2,7.00,9999-12-31 00:00:00"
 
 
+@pytest.mark.parametrize(
+    ("value", "expected_text"),
+    [
+        ('pyarrow.array([4000], "timestamp[ns]")', "1970-01-01 00:00:00.000004"),
+        ('pyarrow.array([4789], "timestamp[ns]")', "has nanoseconds"),
+        ('pyarrow.array([253402214400], "timestamp[s]")', "rewrite the file as Parquet"),
+    ],
+)
+def test_iceberg_timestamp_of_an_orc_file_is_unchanged_or_refused(bank, lake, value, expected_text):
+    name = f"orc_{uuid.uuid4().hex}"
+    lake.declare_local_catalog()
+    lake.run_script(f"""
+        import pyarrow.orc
+        rows = make_rows(0, 1).drop_columns("sold_at")
+        table = create_local_table("{name}", make_rows(0, 1).schema)
+        path = os.path.abspath("{name}.orc")
+        pyarrow.orc.write_table(rows.append_column("sold_at", {value}), path)
+        file = manifest.DataFile.from_args(
+            content=manifest.DataFileContent.DATA, file_path=path, file_format=manifest.FileFormat.ORC,
+            partition=manifest.Record(), record_count=1, file_size_in_bytes=os.path.getsize(path))
+        file.spec_id = 0
+        with table.transaction() as transaction:
+            mapping = table.schema().name_mapping.model_dump_json()
+            transaction.set_properties({{"schema.name-mapping.default": mapping}})
+            with transaction.update_snapshot().fast_append() as append:
+                append.append_data_file(file)""")
+    if expected_text.startswith("1970"):
+        bank.add_snapshot(f"local.{name}")
+        assert bank.query_row("max(sold_at)") == expected_text
+    else:
+        assert expected_text in bank.add_snapshot(f"local.{name}", expected_exit_code=1)
+
+
 def test_iceberg_position_deletes_are_applied_and_equality_deletes_refused(bank, lake):
     lake.declare_local_catalog()
     lake.run_script("""
