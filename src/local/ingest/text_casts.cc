@@ -12,6 +12,7 @@ namespace tercet {
 namespace {
 
 constexpr std::string_view kIsoDatePattern = R"(\d{4}[-/]\d\d?[-/]\d\d?)";
+constexpr std::string_view kMicrosecondsPattern = R"((\.\d{0,6}0*)?)";
 constexpr std::string_view kIsoTimePattern =
     R"(([ T]\d\d?:\d\d(:\d\d(\.\d{1,6}0*)?(Z|\+00(:?00)?| UTC)?)?)?)";
 
@@ -39,7 +40,10 @@ std::string GetCanonicalPattern(const SqlType& type) {
   if (IsFloatingPoint(type)) return R"([+-]?(\d*(\.\d*)?([eE][+-]?\d+)?|(?i:inf|infinity|nan)))";
   if (IsNumberType(type)) return fmt::format(R"([+-]?\d*(\.\d{{0,{}}}0*)?)", type.scale);
   if (type.name == "BIGNUM") return R"([+-]?\d+)";
-  if (type.name == "INTERVAL") return R"(([^.]|\.\d{0,6}0*(\D|$))*)";
+  if (type.name == "INTERVAL") {
+    return fmt::format(R"((?i)[@\s]*({0}|({0}\s*[a-z]+\s*)*(ago|[+-]?\d+:\d\d?(:\d\d?{1})?)?)\s*)",
+                       fmt::format(R"([+-]?\d+{})", kMicrosecondsPattern), kMicrosecondsPattern);
+  }
   if (!kFractionDigits.contains(type.name)) return "(?s).*";
   const std::string time =
       fmt::format(R"(\d\d?:\d\d?(:\d\d?(\.\d{{0,{}}}0*)?)?({}))", kFractionDigits.at(type.name),

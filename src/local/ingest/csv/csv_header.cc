@@ -211,6 +211,8 @@ class HeaderReader {
     // A declared escape of quotes implies that the exporter quotes such values.
     if (format_.escape != "\"" && MayHaveSplitValue(records[0]))
       fail_record("the header", "quote each value that contains the separator");
+    if (MayStartWithRowName(records[0]))
+      fail_record("the header", "if each row starts with its name or index, export the file without those");
     layout_.surplus_field_count = records[0].fields.size() - layout_.field_count;
   }
 
@@ -220,6 +222,16 @@ class HeaderReader {
     return format_.has_no_header && std::ranges::any_of(layout_.column_fields, [](const auto& entry) {
              return entry.first != entry.second;
            });
+  }
+
+  // pandas and R's write.table may start each row with a number that the header lacks. R quotes a row's name
+  // like the header.
+  bool MayStartWithRowName(const CsvRecord& record) const {
+    const CsvField& first = record.fields.front();
+    const bool is_number =
+        !first.text.empty() && first.text.find_first_not_of("0123456789") == std::string_view::npos;
+    return (is_number || (first.is_quoted && header_.is_quoted)) &&
+           CsvColumns(table_, format_, layout_).MayBeRow(std::span(record.fields).subspan(1));
   }
 
   // Whether `record` may be a row once some adjacent fields are joined.

@@ -283,6 +283,31 @@ TEST(CsvConversionTest, RefusesASplitValueInEveryRow) {
   }
 }
 
+TEST(CsvConversionTest, RefusesASurplusFieldThatMayBeARowName) {
+  const std::string columns = "id VARCHAR, amount DECIMAL(9,2), note VARCHAR";
+  for (const char* content :
+       {"\"id\",\"amount\",\"note\"\n\"1\",17,1200.5,\n",
+        "\"id\",\"amount\",\"note\"\n\"Alder\",17,1200.5,\n", "id,amount,note\n0,17,1200.5,\n"})
+    EXPECT_THAT(ReadCsv(columns, content, {.escape = "\""}), HasSubstr("starts with its name or index"))
+        << content;
+  EXPECT_THAT(ReadCsv(columns, "0,17,1200.5,\n", {.escape = "\"", .has_no_header = true}),
+              HasSubstr("starts with its name or index"));
+  EXPECT_EQ(ReadCsv(columns, "id,amount,note\n0,17,5,\n", {.has_trailing_separator = true}), "0|17.00|5\n");
+  EXPECT_EQ(ReadCsv(columns, "id,amount,note\n0,17,late,\n", {.escape = "\""}), "0|17.00|late\n");
+}
+
+TEST(CsvConversionTest, ConvertsAllOfAnIntervalOrRefusesIt) {
+  for (const auto& [text, expected] : std::vector<std::array<std::string, 2>>{
+           {"1 year 2 mons 3 days -04:05:06.5", "1 year 2 months 3 days -04:05:06.5"},
+           {"@ 1 day 2 hours AGO", "-1 day -02:00:00"},
+           {"1h30m", "01:30:00"},
+           {"100:03", "100:03:00"}})
+    EXPECT_EQ(ReadColumn("INTERVAL", text), expected + "\n");
+  for (const char* text :
+       {"1:02:03:04", "\"00:00:01,5\"", "3 days 04:05:06 ago", "02:00:00 3 days", "1:30:00 PM", "1 year 6"})
+    EXPECT_THAT(ReadColumn("INTERVAL", text), HasSubstr("is not a valid INTERVAL")) << text;
+}
+
 TEST(CsvConversionTest, AcceptsATrailingSeparatorAfterTextsThatCannotBeSplit) {
   for (const char* content : {"a,b,\nx,y,\nv,w,\n", "a,b\n\"x\",y,\nv,w,\n"})
     EXPECT_EQ(ReadCsv("a VARCHAR, b VARCHAR", content), "x|y\nv|w\n") << content;
