@@ -9,6 +9,7 @@
 #include "compiler/import/function_allow_list.h"
 #include "compiler/import/row_values.h"
 #include "compiler/import/table_functions.h"
+#include "compiler/import/variable_lists.h"
 #include "plan/analysis/function_ranges.h"
 #include "plan/expression_traits.h"
 #include "plan/refusal_context.h"
@@ -249,12 +250,12 @@ ExpressionPtr ExpressionImporter::ImportFunction(const Json& json) const {
   const Function function = ResolveScalarFunction(name);
   // The function_data of the allowed functions follows from their arguments, unless the binder removed some.
   CheckKeys(json, {"name", "arguments", "catalog_name", "schema_name", "has_serialize", "function_data",
-                   "is_operator", kDecimalRemainderKey});
+                   "is_operator", kDecimalRemainderKey, kUncheckedSizeKey});
   std::vector<ExpressionPtr> arguments = ImportExpressions(json.at("children"));
-  CheckArguments(function, arguments);
+  if (!HasValue(json, kUncheckedSizeKey)) CheckArguments(function, arguments);
   if (HasValue(json, kDecimalRemainderKey)) arguments.back() = ReplaceZeroWithNull(arguments.back());
   ExpressionPtr call = MakeFunction(function, std::move(arguments), ImportType(json.at("return_type")));
-  if (IsRowGenerator(name)) CheckListSize(database_, call);
+  if (IsRowGenerator(name) && !HasValue(json, kUncheckedSizeKey)) CheckListSize(database_, call);
   call = FoldConstants(std::move(call));
   // Rewrites assume that a rounding propagates NULL.
   if (RemovesAllDigits(call))

@@ -18,8 +18,9 @@ struct ImportOptions {
   bool breaks_ties_by_input_order = false;
   // Accepts TIMESTAMPTZ, in the time zone of the databases, and the collations of cleartext_types.h.
   bool permits_cleartext_types = false;
-  // Accepts any aggregate over a RANGE or GROUPS offset, through BuildJoinedRangeWindow.
-  bool joins_frames = false;
+  // Accepts any aggregate over a RANGE or GROUPS offset (joined_frames.h), and lists and series of variable
+  // length (variable_lists.h).
+  bool uses_auxiliary_joins = false;
   // If set, replaces ExpandRecursiveCte. Returns the rows of the CTE, with their position as one more column.
   std::function<PlanPtr(importer::PlanBuilder&, const importer::RecursiveCte&)> list_recursive_rows;
 };

@@ -10,6 +10,7 @@
 #include "compiler/import/query_rules.h"
 #include "compiler/import/read_columns.h"
 #include "compiler/import/statement_check.h"
+#include "compiler/import/variable_lists.h"
 #include "plan/properties.h"
 
 namespace tercet {
@@ -34,6 +35,7 @@ BoundQuery BindQuery(PublicDatabase& database, const Federation& federation, con
     const importer::Json syntax_tree =
         importer::CheckStatement(database, sql, options.permits_cleartext_types);
     importer::Json document = importer::ParseSerializerOutput(database.SerializePlan(sql), sql);
+    if (options.uses_auxiliary_joins) importer::PrepareVariableLists(document.at("plans").at(0));
     importer::CheckDescendingQuantiles(document.at("plans").at(0), syntax_tree);
     importer::MarkDecimalRemainders(document.at("plans").at(0), syntax_tree);
     importer::CorrectGroupKeys(document.at("plans").at(0), sql);

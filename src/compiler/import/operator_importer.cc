@@ -18,6 +18,7 @@
 #include "compiler/import/set_operations.h"
 #include "compiler/import/subquery_joins.h"
 #include "compiler/import/table_functions.h"
+#include "compiler/import/variable_lists.h"
 #include "plan/expression_traits.h"
 
 namespace tercet::importer {
@@ -191,7 +192,11 @@ std::vector<SortKey> OperatorImporter::AppendTieOrder(std::vector<SortKey> order
 }
 
 Relation OperatorImporter::ImportScan(const Json& json) {
-  if (IsRowGenerator(GetString(json, "name"))) return ImportRowGenerator(builder_, database_, json);
+  if (IsRowGenerator(GetString(json, "name"))) {
+    return options_.uses_auxiliary_joins && HasValue(json, "children")
+               ? ImportVariableRowGenerator(builder_, json, ImportUnorderedChild(json, 0))
+               : ImportRowGenerator(builder_, database_, json);
+  }
   const auto table = json.at("name") == "seq_scan"
                          ? federation_.tables.find(GetString(json.at("function_data"), "table"))
                          : federation_.tables.end();
@@ -257,7 +262,8 @@ Relation OperatorImporter::ImportUnnest(const Json& json) {
   std::vector<ExpressionPtr> lists;
   for (const Json& unnest : json.at("expressions"))
     lists.push_back(MakeImporter(input).ImportExpression(unnest.at("child")));
-  return UnnestLists(builder_, database_, input, lists);
+  return options_.uses_auxiliary_joins ? UnnestVariableLists(builder_, input, lists)
+                                       : UnnestLists(builder_, database_, input, lists);
 }
 
 Relation OperatorImporter::ImportProjection(const Json& json) {
@@ -417,8 +423,8 @@ Relation OperatorImporter::ImportWindow(const Json& json) {
   }
   const PlanPtr window_input = result.plan;
   for (const WindowGroup& group : groups) {
-    const bool is_joined =
-        options_.joins_frames && (group.counts_groups || group.bounds) && !HasPlaceholder(window_input);
+    const bool is_joined = options_.uses_auxiliary_joins && (group.counts_groups || group.bounds) &&
+                           !HasPlaceholder(window_input);
     RangeWindowBuilder& build_range_window = is_joined ? BuildJoinedRangeWindow : BuildRangeWindow;
     const PlanPtr rows = is_joined ? window_input : result.plan;
     Relation outputs =

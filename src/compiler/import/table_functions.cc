@@ -13,10 +13,6 @@
 namespace tercet::importer {
 namespace {
 
-SqlType GetElementType(const SqlType& list_type) {
-  return ParseType(list_type.name.substr(0, list_type.name.size() - 2));
-}
-
 [[noreturn]] void RefuseVariableList() {
   RefuseConstruct("UNNEST, generate_series or range with a number of rows that depends on a column",
                   "join with a series of constant bounds, and filter it by the column");
@@ -66,6 +62,10 @@ Substitution InlineTopProjection(Relation& relation) {
 }
 
 }  // namespace
+
+SqlType GetElementType(const SqlType& list_type) {
+  return ParseType(list_type.name.substr(0, list_type.name.size() - 2));
+}
 
 bool IsRowGenerator(std::string_view name) {
   return name == "generate_series" || name == "range" || name == "unnest";

@@ -9,6 +9,7 @@ namespace tercet::importer {
 
 inline constexpr size_t kMaxGeneratedRowCount = 100'000;
 
+SqlType GetElementType(const SqlType& list_type);
 bool IsRowGenerator(std::string_view name);
 
 // Throws UserError unless `list` reads no column, and has at most kMaxGeneratedRowCount elements.

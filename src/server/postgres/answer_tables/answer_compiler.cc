@@ -94,7 +94,7 @@ auto ReportRefusalAsUnsupported(const Function& function) {
 }
 
 CompiledAnswerQuery ImportAnswerQuery(PublicDatabase& database, const AnswerSchema& ordinal_schema,
-                                      const std::string& sql, bool joins_frames) {
+                                      const std::string& sql, bool uses_auxiliary_joins) {
   AnswerCatalog catalog;
   for (const auto& [name, columns] : ordinal_schema) catalog.AddTable(name, columns);
   const PlanMapper apply_passes = [&](const PlanPtr& imported) {
@@ -104,13 +104,15 @@ CompiledAnswerQuery ImportAnswerQuery(PublicDatabase& database, const AnswerSche
   const ImportOptions options{
       .breaks_ties_by_input_order = true,
       .permits_cleartext_types = true,
-      .joins_frames = joins_frames,
+      .uses_auxiliary_joins = uses_auxiliary_joins,
       .list_recursive_rows = [&](importer::PlanBuilder& builder, const importer::RecursiveCte& cte) {
         return catalog.AddRecursiveCte(builder, cte, apply_passes);
       }};
   ReportRefusalAsUnsupported(
       [&] { return importer::CheckStatement(database, sql, /*permits_collations=*/true); });
-  const BoundQuery bound = BindQuery(database, catalog.GetCatalog().federation, sql, options);
+  const auto bind_query = [&] { return BindQuery(database, catalog.GetCatalog().federation, sql, options); };
+  // The first import has already reported the errors of the binding.
+  const BoundQuery bound = uses_auxiliary_joins ? ReportRefusalAsUnsupported(bind_query) : bind_query();
   const PlanPtr plan = ReportRefusalAsUnsupported(
       [&] { return apply_passes(ImportUnruledQuery(database, catalog.GetCatalog(), bound, options).root); });
   return {{bound.column_names, bound.column_types}, plan, std::move(catalog)};
@@ -163,14 +165,14 @@ CompiledAnswerQuery CompileAnswerQuery(const AnswerSchema& schema, const std::st
   PublicDatabase database(FormatTimeMacros(unix_time) + FormatOrderedViews(ordinal_schema) +
                           "SET GLOBAL TimeZone = 'UTC'");
   try {
-    return ImportAnswerQuery(database, ordinal_schema, sql, /*joins_frames=*/false);
+    return ImportAnswerQuery(database, ordinal_schema, sql, /*uses_auxiliary_joins=*/false);
   } catch (const PostgresError& error) {
     if (error.GetCode() != sqlstate::kFeatureNotSupported) throw;
   }
-  // DuckDB's own windows are faster than a join of each frame with its rows.
+  // DuckDB's own windows and UNNEST are faster than the auxiliary joins.
   return CanEvaluateDirectly(database, sql)
              ? MakeDirectQuery(database, sql)
-             : ImportAnswerQuery(database, ordinal_schema, sql, /*joins_frames=*/true);
+             : ImportAnswerQuery(database, ordinal_schema, sql, /*uses_auxiliary_joins=*/true);
 }
 
 }  // namespace tercet::postgres

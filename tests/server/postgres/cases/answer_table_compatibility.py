@@ -145,10 +145,33 @@ def case_corrections_beside_time_zone_and_collation(federation: Federation) -> N
 
 
 def case_corrections_beside_unnest(federation: Federation) -> None:
-    """`unnest` of a column leaves a statement its sums of DOUBLEs."""
-    sql = "SELECT sum(share) FROM answers.report, unnest(string_split(codes, ','))"
-    with open_report(federation, "SELECT id, 0.5::DOUBLE AS share, 'a,b' AS codes FROM loans") as connection:
-        check_sql(connection, sql, None, [(10.0,)])
+    """A list, series or string whose length depends on a column leaves a statement its exact sums."""
+    statements = {
+        "SELECT sum(share), count(*) FROM {0}, unnest(string_split(codes, ','))": (2.0, 20),
+        "SELECT sum(share), count(x) FROM {0} LEFT JOIN range(nullif(id, 9) * 1000) r(x) ON true": (
+            3600.2000000000003,
+            36_000,
+        ),
+        """SELECT sum(share), string_agg(code, '')
+           FROM (SELECT share, unnest(string_split(codes, ',')) AS code FROM {0} WHERE id < 2)""": (
+            0.4,
+            "baba",
+        ),
+        """SELECT sum(share), count(*)
+           FROM generate_series((SELECT min(id) - 2 FROM {0}), (SELECT max(id) FROM {0} WHERE id > 0)) s(x)
+           LEFT JOIN {0} ON id = x""": (1.0, 12),
+        "SELECT sum(share), repeat('#', count(*) // 5) FROM {0}": (1.0, "##"),
+    }
+    with open_report(federation, "SELECT id, 0.1::DOUBLE AS share, 'b,a' AS codes FROM loans") as connection:
+        for sql, expected_row in statements.items():
+            check_sql(connection, sql.format("answers.report"), None, [expected_row])
+
+
+def case_corrections_beside_ordered_window_call(federation: Federation) -> None:
+    """`string_agg` as a window function leaves a statement its sums of DOUBLEs."""
+    sql = "SELECT DISTINCT sum(share) OVER (), string_agg('', '') OVER () FROM answers.report"
+    with open_report(federation, "SELECT id, 0.5::DOUBLE AS share FROM loans") as connection:
+        check_sql(connection, sql, None, [(5.0, "")])
 
 
 def case_sign_of_grouped_zero(federation: Federation) -> None:
