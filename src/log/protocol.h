@@ -63,12 +63,13 @@ struct ReplicaSummary {
   bool has_reconciled = false;  // as LogReplica::HasReconciled
   ReplacementEntry replacement_entry;
   bool has_live_workers = true;  // only in the response to a probe
+  std::string standby_party;     // of the replica's running policy; likewise
 
   bool HasCommittedReplacement() const { return replacement_entry.IsWithin(committed.index); }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReplicaSummary, incarnation, promised_epoch, synced_epoch,
                                                 committed, last, has_reconciled, replacement_entry,
-                                                has_live_workers)
+                                                has_live_workers, standby_party)
 
 struct PromiseRequest {
   // From the probe. A replica that lost its disk has forgotten its promises, so it must reject every message

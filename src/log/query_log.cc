@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "common/error.h"
@@ -52,10 +53,19 @@ void QueryLog::Start() {
   follower_thread_ = std::jthread([this] { FollowSequencer(); });
   if (party_monitor_) party_monitor_->Start();
   if (context_.replacement || !context_.observe_replacement) return;
-  for (const std::string& source :
-       {context_.parties[0], context_.parties[1], context_.parties[2], context_.standby_party}) {
-    if (!source.empty()) replacement_threads_.emplace_back([this, source] { WatchReplacement(source); });
+  std::vector<std::string> other_members;
+  for (const std::string& member : std::views::keys(context_.trust_stores.front().GetCaCertificates())) {
+    if (IsPartyOrStandby(context_, member)) {
+      replacement_threads_.emplace_back([this, member] { WatchReplacement({member}); });
+    } else {
+      other_members.push_back(member);
+    }
   }
+  // Two parties may have lost the vote that named the successor of the third. The other members learn it from
+  // those two.
+  if (!other_members.empty() && context_.standby_party.empty() &&
+      IsPartyOrStandby(context_, context_.GetOrganization()))
+    replacement_threads_.emplace_back([this, other_members] { WatchReplacement(other_members); });
 }
 
 void QueryLog::Stop() {
@@ -97,6 +107,7 @@ nlohmann::json QueryLog::HandleRequest(const std::string& sender, const MessageT
   if (type.name == kProbeReplica.name) {
     ReplicaSummary summary = replica_.GetSummary();
     if (context_.has_live_workers) summary.has_live_workers = context_.has_live_workers();
+    summary.standby_party = context_.standby_party;
     return summary;
   }
   if (type.name == kReadDeposits.name) return replica_.ListDeposits();
@@ -200,9 +211,10 @@ FollowResponse QueryLog::ReadReplacement(const std::string& sender, const Follow
 
 // Also without a standby party: after the loss of its disk, a coordinator may run a policy from before it was
 // named.
-void QueryLog::WatchReplacement(const std::string& source) {
+void QueryLog::WatchReplacement(const std::vector<std::string>& sources) {
   const std::stop_token stop_token = stop_source_.get_token();
-  while (SleepFor(context_.timeouts.poll_interval, stop_token)) {
+  for (size_t index = 0; SleepFor(context_.timeouts.poll_interval, stop_token); ++index) {
+    const std::string& source = sources[index % sources.size()];
     try {
       if (GetStallReason().empty()) continue;
       const LogPosition committed = replica_.GetCertificate().position;
@@ -212,7 +224,7 @@ void QueryLog::WatchReplacement(const std::string& source) {
       });
       ObserveSuccession(response.succession);
       if (!response.entries.empty())
-        replica_.CommitEntries(committed, response.entries, response.certificate);
+        replica_.CommitEntries(committed, response.entries, response.certificate, source);
       ApplyCommittedEntries();
       if (source != context_.parties[0] && source != context_.GetOrganization() &&
           (response.certificate.position.index > 0 || response.has_left))

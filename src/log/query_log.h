@@ -81,8 +81,8 @@ class QueryLog {
   // Returns the last response, with the entries of all.
   static FollowResponse CollectEntries(
       FollowRequest request, const std::function<FollowResponse(const FollowRequest&)>& request_entries);
-  // While the log is stalled, asks `source` whether the sequencer's set of parties is obsolete.
-  void WatchReplacement(const std::string& source);
+  // While the log is stalled, asks `sources` in turn whether the sequencer's set of parties is obsolete.
+  void WatchReplacement(const std::vector<std::string>& sources);
   FollowResponse ReadReplacement(const std::string& sender, const FollowRequest& request) const;
   // Throws EnvironmentError if `succession` is new to this former member, whose services must then restart.
   void ObserveSuccession(const Succession& succession);

@@ -33,9 +33,9 @@ void AddVotedAuthorities(const Statement& statement, std::vector<TrustStore>& tr
   }
 }
 
-// The current CAs. If they lack `successor`, which then joined after the running policy, also its CA in this
-// organization's latest vote. `entries` follow the stored entry `previous_index`.
-std::vector<TrustStore> ListSignerAuthorities(const LogContext& context, const std::string& successor,
+// The CA of `successor`, which joined after the running policy, in this organization's latest vote. `entries`
+// follow the stored entry `previous_index`.
+std::optional<std::string> FindVotedAuthority(const LogContext& context, const std::string& successor,
                                               const LogStore& store, uint64_t previous_index,
                                               std::span<const LogEntry> entries) {
   std::optional<std::string> certificate;
@@ -51,9 +51,7 @@ std::vector<TrustStore> ListSignerAuthorities(const LogContext& context, const s
   };
   store.ScanEntries(previous_index, scan_votes);
   scan_votes(entries);
-  std::vector<TrustStore> trust_stores = {context.trust_stores.front()};
-  if (certificate) trust_stores.emplace_back(std::map<std::string, std::string>{{successor, *certificate}});
-  return trust_stores;
+  return certificate;
 }
 
 // Whether only `context`, and not yet `store`, reflects a replacement.
@@ -170,19 +168,25 @@ void LogReplica::SetReconciled() {
 }
 
 void LogReplica::CommitEntries(const LogPosition& previous, std::span<const LogEntry> entries,
-                               const CommitCertificate& certificate) {
+                               const CommitCertificate& certificate, const std::string& holder) {
   const ReplacementEntry entry =
       FindReplacementEntry(GetSummary().replacement_entry, previous.index, entries);
   const ComputingParties signers =
       ListRequiredSigners(certificate, context_.GetPrefixSigners(certificate), entry);
   const std::string& successor = entry.replacement.successor;
-  if (entry.index == 0 || context_.trust_stores.front().GetCaCertificates().contains(successor)) {
-    VerifyCommitCertificate(certificate, signers, context_.GetCurrentTrust());
-  } else {
+  // The holder's connection is authenticated by its current CA. An epoch likewise copies one party's log.
+  std::span<const TrustStore> authorities =
+      std::ranges::count(signers, holder) > 0 ? context_.trust_stores : context_.GetCurrentTrust();
+  std::vector<TrustStore> extended_authorities;
+  if (entry.index > 0 && !context_.trust_stores.front().GetCaCertificates().contains(successor)) {
     const std::scoped_lock lock(mutex_);
-    VerifyCommitCertificate(certificate, signers,
-                            ListSignerAuthorities(context_, successor, store_, previous.index, entries));
+    if (const auto voted = FindVotedAuthority(context_, successor, store_, previous.index, entries)) {
+      extended_authorities.assign(authorities.begin(), authorities.end());
+      extended_authorities.emplace_back(std::map<std::string, std::string>{{successor, *voted}});
+      authorities = extended_authorities;
+    }
   }
+  VerifyCommitCertificate(certificate, signers, authorities);
   if (VerifyChain(previous, entries) != certificate.position) {
     throw EnvironmentError(
         fmt::format("the certificate of index {} does not cover its entries", certificate.position.index));

@@ -33,8 +33,10 @@ class LogReplica {
   void SetReconciled();
 
   // The follower's side. `entries` lead from the committed position to the certificate's.
+  // `holder`, if not empty, has sent `certificate` from its store, so it may predate a key rotation. Retired
+  // CAs verify it only if `holder` is one of its signers.
   void CommitEntries(const LogPosition& previous, std::span<const LogEntry> entries,
-                     const CommitCertificate& certificate);
+                     const CommitCertificate& certificate, const std::string& holder = "");
 
   // As LogStore::ReadEntries.
   std::vector<LogEntry> ReadEntries(uint64_t first_index, uint64_t last_index) const;

@@ -185,12 +185,20 @@ std::vector<ReplicaSummary> Sequencer::ProbeReplicas(const nlohmann::json& lost_
   std::vector<ReplicaSummary> probes(context_.parties.size());
   RunInParallel(probes.size(),
                 [&](size_t party) { probes[party] = CallParty(party, kProbeReplica, lost_party); });
+  std::string standby_party = context_.standby_party;
+  // After the loss of its disk, the sequencer may run a policy from before the standby party was named.
+  if (standby_party.empty() && !replica_.HasReconciled())
+    standby_party = std::ranges::max(probes, {}, &ReplicaSummary::standby_party).standby_party;
+  {
+    const std::scoped_lock lock(mutex_);
+    standby_party_ = standby_party;
+  }
   // Two quorums have two organizations in common. If both have restarted, both may have lost their disks.
-  if (context_.standby_party.empty() ||
+  if (standby_party.empty() ||
       std::ranges::any_of(probes, &ReplicaSummary::HasCommittedReplacement) ||
       std::ranges::count_if(probes, &ReplicaSummary::has_reconciled) >= 2)
     return probes;
-  if (std::ranges::count(context_.parties, context_.standby_party) > 0) {
+  if (std::ranges::count(context_.parties, standby_party) > 0) {
     throw EnvironmentError(fmt::format("the fourth organization, since two of {} have restarted without it",
                                        fmt::join(context_.parties, ", ")));
   }
@@ -352,7 +360,7 @@ std::string Sequencer::DescribeStall() const {
 }
 
 const std::string& Sequencer::GetPartyName(size_t party) const {
-  return party < context_.parties.size() ? context_.parties[party] : context_.standby_party;
+  return party < context_.parties.size() ? context_.parties[party] : standby_party_;
 }
 
 nlohmann::json Sequencer::CallParty(size_t party, const MessageType& type, const nlohmann::json& request) {

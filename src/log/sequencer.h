@@ -94,6 +94,7 @@ class Sequencer {
   std::optional<CommitCertificate> certificate_;
   std::string stall_reason_ = "the log's first reconciliation";
   std::array<std::optional<std::chrono::steady_clock::time_point>, 4> call_start_times_;
+  std::string standby_party_;  // changes only under mutex_, and between calls to the parties
   std::jthread thread_;
 };
 
