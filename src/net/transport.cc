@@ -68,8 +68,11 @@ class Transport::Implementation {
     if (!context_->options.listen_address.empty()) {
       acceptor_ = OpenAcceptor(MakeStrand(), context_->options.listen_address);
       listen_address_ = FormatEndpoint(acceptor_->local_endpoint());
-      context_->dispatcher.RegisterAsyncHandler(
-          kProbeNode, [](const Request&, const Responder& responder) { responder.SendResponse(); });
+      // A worker may listen at an address that others still know as that of a standby coordinator.
+      if (context_->options.identity.GetPeer().role == Role::kCoordinator) {
+        context_->dispatcher.RegisterAsyncHandler(
+            kProbeNode, [](const Request&, const Responder& responder) { responder.SendResponse(); });
+      }
     }
     try {
       for (size_t index = 0; index < context_->options.thread_count; ++index)

@@ -51,6 +51,16 @@ TEST_F(StandbyDialingTest, FailsWhileNeitherListensAndThenReachesTheStandby) {
   EXPECT_EQ(CallActive(), "standby");
 }
 
+TEST_F(StandbyDialingTest, SkipsAWorkerAtTheAddressOfAFormerStandby) {
+  TransportOptions options = network_.MakeOptions("bank", Role::kWorker, "worker2");
+  options.listen_address = standby_address_;
+  Transport worker(std::move(options));
+  worker.StartServing();
+  EXPECT_THAT([&] { CallActive(); }, ThrowsMessage<EnvironmentError>(HasSubstr("neither is active")));
+  const auto coordinator = StartServer("coordinator");
+  EXPECT_EQ(CallActive(), "coordinator");
+}
+
 TEST_F(StandbyDialingTest, SkipsACoordinatorThatNeverCompletesTheHandshake) {
   asio::io_context io_context;
   const auto paused_listener = OpenAcceptor(io_context.get_executor(), endpoint_.address);
