@@ -77,6 +77,24 @@ void CheckAuthorityIsPresent(const InitOptions& options) {
   }
 }
 
+// The first election needs the witness, and this command cannot tell which workers have been retired.
+void CheckWitness(const InitOptions& options) {
+  const std::vector<std::string> addresses = ListVoterAddresses(options, std::string(kCoordinatorName));
+  const fs::path path = GetConfigPath(options.directory, kCoordinatorName);
+  if (addresses.empty() || !fs::exists(path)) return;
+  const std::vector<std::string> existing = LoadNodeConfig(path).voter_addresses;
+  if (options.witness_name.empty() && existing.empty() && options.worker_addresses.size() > 1) {
+    std::cerr << "warning: worker1 becomes the witness, without which no coordinator starts the first time; if "
+                 "it was retired, delete the tables `voters` from the NODE.toml files, and repeat this command "
+                 "with --witness NAME\n";
+  } else if (!options.witness_name.empty() && !existing.empty() && existing.back() != addresses.back()) {
+    throw UserError(
+        fmt::format("{} has the witness {}, not {}; omit --witness, or first delete the tables `voters` from "
+                    "the NODE.toml files",
+                    path.string(), existing.back(), addresses.back()));
+  }
+}
+
 // Throws UserError if the options conflict with the files of an earlier `init`.
 void ValidateExistingFiles(const InitOptions& options) {
   const auto check_credentials = [&](Role role, const std::string& name) {
@@ -191,6 +209,7 @@ void InitializeOrganization(InitOptions options) {
   if (options.gateway_address.empty())
     options.gateway_address = LoadMemberFile(options.directory, options.organization).gateway_address;
   CheckListenerPorts(options);
+  CheckWitness(options);
   const fs::path federation_file =
       options.federation_file.empty() ? fs::path(kFederationFileName) : fs::absolute(options.federation_file);
   const OrganizationDirectory directory(options.directory, options.organization, options.coordinator_address,
@@ -229,9 +248,11 @@ void AddInitCommand(CLI::App& app) {
   command->add_option("--organization", options->organization, "Its name in the federation file")->required();
   command->add_option("--coordinator", options->coordinator_address, "HOST:PORT of the coordinator")
       ->required();
-  command->add_option(
+  CLI::Option* standby = command->add_option(
       "--standby", options->standby_address,
-      "HOST:PORT of a standby coordinator; the two and the first worker then vote, on their ports + 4000");
+      "HOST:PORT of a standby coordinator; the two and the witness then vote, on their ports + 4000");
+  command->add_option("--witness", options->witness_name, "The worker that votes; default: worker1")
+      ->needs(standby);
   command->add_option("--worker", options->worker_addresses, "HOST:PORT of each worker")
       ->required()
       ->delimiter(',');

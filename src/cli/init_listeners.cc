@@ -46,6 +46,19 @@ std::string ChooseListenerAddress(const Address& base_address, uint16_t offset,
   return chosen_port == 0 ? "" : FormatAddress({base_address.host, chosen_port});
 }
 
+size_t ChooseWitnessIndex(const InitOptions& options) {
+  for (size_t index = 0; index < options.worker_addresses.size(); ++index) {
+    const std::filesystem::path path = GetConfigPath(options.directory, GetWorkerName(index));
+    if (options.witness_name.empty()
+            ? std::filesystem::exists(path) && !LoadNodeConfig(path).voter_addresses.empty()
+            : options.witness_name == GetWorkerName(index))
+      return index;
+  }
+  if (options.witness_name.empty()) return 0;
+  throw UserError(fmt::format("invalid --witness '{}': expected the name of a listed worker, such as {}",
+                              options.witness_name, GetWorkerName(options.worker_addresses.size() - 1)));
+}
+
 std::vector<Listener> ListListeners(const InitOptions& options) {
   std::vector<Listener> listeners;
   const auto add_node = [&](Role role, const std::string& name, const std::string& address,
@@ -70,7 +83,7 @@ std::vector<Listener> ListListeners(const InitOptions& options) {
   if (!options.standby_address.empty())
     add_node(Role::kCoordinator, std::string(kStandbyName), options.standby_address, 1);
   for (size_t index = 0; index < options.worker_addresses.size(); ++index)
-    add_node(Role::kWorker, GetWorkerName(index), options.worker_addresses[index], 2 + index);
+    add_node(Role::kWorker, GetWorkerName(index), options.worker_addresses[index], 2);
   if (HasGateway(options))
     listeners.push_back({"the gateway", GetMachine(options.gateway_address),
                          ParseAddress(ChooseListenAddress(options.gateway_address))});
@@ -91,11 +104,12 @@ std::string ChooseListenAddress(const std::string& advertised_address) {
 
 std::vector<std::string> ListVoterAddresses(const InitOptions& options, const std::string& name) {
   std::vector<std::string> addresses;
-  if (options.standby_address.empty() ||
-      (name != kCoordinatorName && name != kStandbyName && name != GetWorkerName(0)))
+  if (options.standby_address.empty()) return addresses;
+  const size_t witness_index = ChooseWitnessIndex(options);
+  if (name != kCoordinatorName && name != kStandbyName && name != GetWorkerName(witness_index))
     return addresses;
   for (const std::string& address :
-       {options.coordinator_address, options.standby_address, options.worker_addresses.front()})
+       {options.coordinator_address, options.standby_address, options.worker_addresses[witness_index]})
     addresses.push_back(ChooseListenerAddress(ParseAddress(address), kVoterPortOffset));
   return addresses;
 }

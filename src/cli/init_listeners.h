@@ -14,7 +14,8 @@ bool HasGateway(const InitOptions& options);
 // All interfaces, since a machine's public name need not be one of its own addresses.
 std::string ChooseListenAddress(const std::string& advertised_address);
 
-// Empty unless the node `name` is a voter. The first worker is the witness.
+// Empty unless the node `name` is a voter. The witness is `options.witness_name`, else the worker that is
+// configured as one, else the first. Throws UserError if `options.witness_name` is not a worker.
 std::vector<std::string> ListVoterAddresses(const InitOptions& options, const std::string& name);
 
 NodeConfig MakeNodeConfig(const InitOptions& options, Role role, const std::string& name,

@@ -19,6 +19,7 @@ struct InitOptions {
   std::string gateway_address;
   std::filesystem::path ca_certificate_file;
   std::vector<std::string> worker_addresses;
+  std::string witness_name;  // of a worker; empty: the default
   std::vector<std::string> analysts;
   std::vector<std::string> loaders;
   std::set<std::string> revoked_names;
