@@ -3,19 +3,24 @@
 #include <fmt/format.h>
 
 #include "server/coordinator/diagnostics.h"
+#include "server/coordinator/policy/policy_service.h"
 #include "server/failover/mirror_sender.h"
 
 namespace tercet {
 namespace {
 
-// The passive coordinator adopts the log's policy when it takes over, so its policy hash may differ.
-void CheckPassiveNode(const Election& election, size_t replica_count) {
+void CheckPassiveNode(const Election& election, size_t replica_count, const PolicyService& policy_service) {
+  const auto call_peer = [&](const auto& method, const auto& request) {
+    return CallMethod(election.GetTransport(), election.GetVoterEndpoint(election.GetPeerIndex()), method,
+                      request, {.timeout = election.GetLeaseDuration()});
+  };
   std::optional<std::string> problem;
   try {
-    const NodeDescription node =
-        CallMethod(election.GetTransport(), election.GetVoterEndpoint(election.GetPeerIndex()), kCheckStart,
-                   replica_count, {.timeout = election.GetLeaseDuration()});
+    const NodeDescription node = call_peer(kCheckStart, replica_count);
+    // The hash of its file may differ, since it adopts the log's votes when it takes over.
     problem = FindNodeProblem(node, node.policy_hash, std::time(nullptr));
+    if (!problem)
+      policy_service.CheckPassiveFiles(call_peer(kLoadStandbyFiles, policy_service.ListOrganizations()));
   } catch (const std::runtime_error& error) {
     problem = error.what();
   }
@@ -25,11 +30,11 @@ void CheckPassiveNode(const Election& election, size_t replica_count) {
 
 }  // namespace
 
-std::optional<Diagnosis> DiagnoseStandby(const NodeConfig& config, MirrorSender* mirror) {
+std::optional<Diagnosis> DiagnoseStandby(const NodeConfig& config, MirrorSender* mirror, const PolicyService& policy_service) {
   try {
     if (mirror != nullptr) {
       std::string detail = mirror->CheckTakeover();
-      CheckPassiveNode(mirror->GetElection(), config.replica_count);
+      CheckPassiveNode(mirror->GetElection(), config.replica_count, policy_service);
       return Diagnosis{"standby", true, std::move(detail)};
     }
     if (LoadMemberFile(config.federation_file.parent_path(), config.organization).standby_address.empty())

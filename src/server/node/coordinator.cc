@@ -313,7 +313,7 @@ class Coordinator : public Node {
       std::ranges::copy(share_maintenance_.DiagnoseReplicas(), std::back_inserter(diagnoses));
       std::ranges::copy(monitor_->GetDiagnoses(), std::back_inserter(diagnoses));
       if (const auto failure = postgres_failure_.load()) diagnoses.push_back({"PostgreSQL", false, *failure});
-      if (std::optional<Diagnosis> diagnosis = DiagnoseStandby(config_, mirror_))
+      if (std::optional<Diagnosis> diagnosis = DiagnoseStandby(config_, mirror_, policy_service_))
         diagnoses.push_back(std::move(*diagnosis));
       return diagnoses;
     });

@@ -49,19 +49,12 @@ class RestartableNode : public Node {
   }
 
  private:
-  // The operator's own addresses and CAs take precedence over those of `document`, unless it retires such a
-  // CA.
   Federation MakeFederation(const std::optional<PolicyDocument>& document) const {
     if (!document) return file_federation_;
     Federation federation = ParsePolicyDocument(*document);
-    for (auto& [name, organization] : federation.organizations) {
-      const Organization member = LoadMemberFile(config_.federation_file.parent_path(), name);
-      const auto listed = file_federation_.organizations.find(name);
-      organization = MergeOrganizations(
-          listed == file_federation_.organizations.end() ? member : listed->second, organization);
-      // Only `document` may have retired the CA that the federation file prefers to the member file's.
-      organization = MergeOrganizations(organization, member);
-    }
+    federation.organizations =
+        MergeLocalOrganizations(*document, file_federation_.organizations,
+                                std::bind_front(LoadMemberFile, config_.federation_file.parent_path()));
     return federation;
   }
 

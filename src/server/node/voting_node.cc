@@ -77,6 +77,9 @@ class VotingNode : public Node {
       receiver_ = std::make_unique<MirrorReceiver>(transport_, voter_, disk_, config.state_directory);
       ServeMethod(transport_, kCheckStart,
                   [this](uint64_t replica_count) { return CheckStart(replica_count); });
+      ServeMethod(transport_, kLoadStandbyFiles, [this](const std::set<std::string>& organizations) {
+        return LoadStandbyFiles(config_, organizations);
+      });
       term_thread_ = std::jthread([this](const std::stop_token& stop_token) { RunTerms(stop_token); });
     }
     transport_.StartServing();

@@ -30,6 +30,21 @@ bool NeedsRestart(const Federation& federation, const PolicyDocument& document) 
          });
 }
 
+std::map<std::string, Organization> MergeLocalOrganizations(
+    const PolicyDocument& document, const std::map<std::string, Organization>& file_organizations,
+    const std::function<Organization(const std::string&)>& load_member_file) {
+  std::map<std::string, Organization> organizations = document.organizations;
+  for (auto& [name, organization] : organizations) {
+    const Organization member = load_member_file(name);
+    const auto listed = file_organizations.find(name);
+    organization =
+        MergeOrganizations(listed == file_organizations.end() ? member : listed->second, organization);
+    // Only `document` may have retired the CA that the federation file prefers to the member file's.
+    organization = MergeOrganizations(organization, member);
+  }
+  return organizations;
+}
+
 PolicyStore::PolicyStore(const std::filesystem::path& state_directory)
     : store_(state_directory / "policies" / "version1") {}
 

@@ -35,6 +35,12 @@ struct PolicySource {
 // or address.
 bool NeedsRestart(const Federation& federation, const PolicyDocument& document);
 
+// The organizations of `document` as a node with these files runs them. The operator's own addresses and CAs
+// take precedence, unless `document` retires such a CA.
+std::map<std::string, Organization> MergeLocalOrganizations(
+    const PolicyDocument& document, const std::map<std::string, Organization>& file_organizations,
+    const std::function<Organization(const std::string&)>& load_member_file);
+
 // Thread-safe. A value that cannot be read counts as missing, since other nodes have it too.
 class PolicyStore {
  public:

@@ -14,6 +14,7 @@
 #include "server/api/worker_protocol.h"
 #include "server/coordinator/policy/policy_lookup.h"
 #include "server/coordinator/policy/policy_selection.h"
+#include "server/coordinator/policy/standby_files.h"
 
 namespace tercet {
 namespace {
@@ -176,8 +177,7 @@ void PolicyService::FollowAdoptions() {
 
 void PolicyService::CarryOver() {
   const std::string& policy_hash = running_.policy_hash;
-  const auto names = std::views::keys(running_.organizations);
-  CarryOverRecord record{.policy_hash = policy_hash, .organizations = {names.begin(), names.end()}};
+  CarryOverRecord record{.policy_hash = policy_hash, .organizations = ListOrganizations()};
   const bool has_changes =
       context_.log.ReadState([](const LogState& state) { return state.GetPolicyChanges().HasChanges(); });
   const std::string present_file_hash =
@@ -404,6 +404,20 @@ std::vector<Diagnosis> PolicyService::DiagnosePolicies() const {
     }
   });
   return diagnoses;
+}
+
+std::set<std::string> PolicyService::ListOrganizations() const {
+  const auto names = std::views::keys(running_.organizations);
+  return {names.begin(), names.end()};
+}
+
+void PolicyService::CheckPassiveFiles(const StandbyFiles& files) const {
+  context_.log.ReadState([&](const LogState& state) {
+    const PolicyChanges& changes = state.GetPolicyChanges();
+    const PolicyDocument& selected =
+        *ListSelectedPolicies(changes, context_.organization, source_, running_).back();
+    CheckStandbyFiles(files, changes, context_.organization, selected.policy_hash, running_);
+  });
 }
 
 std::optional<std::string> PolicyService::FindAdoptedId(const PolicyVote& vote) const {

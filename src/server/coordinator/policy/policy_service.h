@@ -17,6 +17,8 @@
 namespace tercet {
 
 // Thread-safe.
+struct StandbyFiles;
+
 class PolicyService {
  public:
   PolicyService(const CoordinatorContext& context, const Answers& answers, PolicySource source);
@@ -34,6 +36,10 @@ class PolicyService {
   PolicyStatus GetStatus() const;
   // Repairs the stored copy of the running policy, and reports what could not be carried over.
   std::vector<Diagnosis> DiagnosePolicies() const;
+  // Those of the running policy.
+  std::set<std::string> ListOrganizations() const;
+  // As CheckStandbyFiles, against this coordinator's policy.
+  void CheckPassiveFiles(const StandbyFiles& files) const;
   // Throws UserError if the change is invalid or cannot work. `check_departure` gets each organization that
   // would leave, and may throw too.
   PolicyChangeInfo VoteForChange(const PolicyVote& vote,

@@ -3,6 +3,7 @@
 import re
 import select
 import shlex
+import shutil
 import socket
 import tomllib
 
@@ -82,6 +83,39 @@ def case_doctor_checks_passive_coordinator(federation: Federation) -> None:
     wait_for_failed_check(federation, "certificate expires")
     path.write_text("damaged")
     wait_for_failed_check(federation, "malformed")
+
+
+def case_doctor_compares_passive_files(federation: Federation) -> None:
+    """`doctor` fails if the passive machine has another policy or CA, but not after a vote."""
+    start_pairs(federation)
+    _, passive = wait_for_pair(federation)
+    directory = federation.directory / "passive_machine"
+    check_success(federation.run_command("policy", "show", "-o", directory), "`policy show`")
+    policy_path = directory / "federation.toml"
+    policy = policy_path.read_text()
+    config_path = federation.state_directory / f"{passive}.toml"
+    setting = f"federation_file = '{policy_path}'"
+    config_path.write_text(re.sub(r"(?m)^federation_file.*$", setting, config_path.read_text()))
+    federation.control_nodes("restart", passive)
+    wait_for_pair(federation)
+
+    policy_path.write_text(f"{policy}\n[limits]\nmax_rounds = 10001\n")
+    wait_for_failed_check(federation, "federation file and schema lead to policy")
+    next_path = directory / "next.toml"
+    shutil.move(policy_path, next_path)
+    policy_path.write_text(policy)
+    for name in "abc":
+        check_success(federation.run_command("policy", "accept", next_path, organization=name), "the vote")
+    federation.wait_until_healthy("b")
+    check_condition(wait_for_pair(federation)[1] == passive, f"{passive} to stay passive", "a takeover")
+
+    arguments = ["--organization=c", "--coordinator=127.0.0.1:7000", "--worker=127.0.0.1:7001"]
+    check_success(federation.run_command("init", *arguments), "`init`")
+    certificate = tomllib.loads(policy)["organizations"]["c"]["ca_certificate"]
+    policy_path.write_text(policy.replace(certificate, (federation.directory / "c/ca.crt").read_text()))
+    wait_for_failed_check(federation, r"organizations\.c\.ca_certificate differs")
+    policy_path.write_text(policy)
+    wait_for_pair(federation)
 
 
 def case_doctor_reports_missing_voters(federation: Federation) -> None:
