@@ -84,9 +84,10 @@ void CheckWitness(const InitOptions& options) {
   if (addresses.empty() || !fs::exists(path)) return;
   const std::vector<std::string> existing = LoadNodeConfig(path).voter_addresses;
   if (options.witness_name.empty() && existing.empty() && options.worker_addresses.size() > 1) {
-    std::cerr << "warning: worker1 becomes the witness, without which no coordinator starts the first time; if "
-                 "it was retired, delete the tables `voters` from the NODE.toml files, and repeat this command "
-                 "with --witness NAME\n";
+    std::cerr
+        << "warning: worker1 becomes the witness, without which no coordinator starts the first time; if "
+           "it was retired, delete the tables `voters` from the NODE.toml files, and repeat this command "
+           "with --witness NAME\n";
   } else if (!options.witness_name.empty() && !existing.empty() && existing.back() != addresses.back()) {
     throw UserError(
         fmt::format("{} has the witness {}, not {}; omit --witness, or first delete the tables `voters` from "

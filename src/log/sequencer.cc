@@ -194,8 +194,7 @@ std::vector<ReplicaSummary> Sequencer::ProbeReplicas(const nlohmann::json& lost_
     standby_party_ = standby_party;
   }
   // Two quorums have two organizations in common. If both have restarted, both may have lost their disks.
-  if (standby_party.empty() ||
-      std::ranges::any_of(probes, &ReplicaSummary::HasCommittedReplacement) ||
+  if (standby_party.empty() || std::ranges::any_of(probes, &ReplicaSummary::HasCommittedReplacement) ||
       std::ranges::count_if(probes, &ReplicaSummary::has_reconciled) >= 2)
     return probes;
   if (std::ranges::count(context_.parties, standby_party) > 0) {

@@ -30,7 +30,8 @@ void CheckPassiveNode(const Election& election, size_t replica_count, const Poli
 
 }  // namespace
 
-std::optional<Diagnosis> DiagnoseStandby(const NodeConfig& config, MirrorSender* mirror, const PolicyService& policy_service) {
+std::optional<Diagnosis> DiagnoseStandby(const NodeConfig& config, MirrorSender* mirror,
+                                         const PolicyService& policy_service) {
   try {
     if (mirror != nullptr) {
       std::string detail = mirror->CheckTakeover();

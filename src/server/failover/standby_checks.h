@@ -22,7 +22,8 @@ inline constexpr Method<std::set<std::string>, StandbyFiles> kLoadStandbyFiles{
     MakeFailoverMessageType("failover.load_files")};
 
 // The line `standby` of `tercet doctor`, unless the organization has none. `mirror` is null without voters.
-std::optional<Diagnosis> DiagnoseStandby(const NodeConfig& config, MirrorSender* mirror, const PolicyService& policy_service);
+std::optional<Diagnosis> DiagnoseStandby(const NodeConfig& config, MirrorSender* mirror,
+                                         const PolicyService& policy_service);
 
 // Throws UserError unless the witness answers, which shows that the stopped worker `name` is another one.
 void CheckWorkerIsNoWitness(const std::string& name, const MirrorSender& mirror);

@@ -9,7 +9,7 @@ from support import Federation, check_condition, check_rows, check_success, wait
 
 
 def case_empty_disk_with_new_authority(federation: Federation) -> None:
-    """A party catches up with a new CA and an empty disk, although all stored certificates have the old CA."""
+    """A party catches up with a new CA and an empty disk, although stored certificates have the old CA."""
     with deploy(federation, ["b", "d"]) as deployment:
         for name in "abcd":
             deployment.check_health(name)

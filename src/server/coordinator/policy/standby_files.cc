@@ -41,9 +41,11 @@ StandbyFiles LoadStandbyFiles(const NodeConfig& config, const std::set<std::stri
   return files;
 }
 
-void CheckStandbyFiles(const StandbyFiles& files, const PolicyChanges& changes, const std::string& organization,
-                       const std::string& expected_hash, const PolicyDocument& running) {
-  const PolicySource source{files.file_policy, std::make_shared<PolicyFile>("", files.file_policy.policy_hash),
+void CheckStandbyFiles(const StandbyFiles& files, const PolicyChanges& changes,
+                       const std::string& organization, const std::string& expected_hash,
+                       const PolicyDocument& running) {
+  const PolicySource source{files.file_policy,
+                            std::make_shared<PolicyFile>("", files.file_policy.policy_hash),
                             files.previous_file_hash};
   const PolicyDocument& selected =
       *ListSelectedPolicies(changes, organization, source, files.start_policy).back();
