@@ -16,7 +16,7 @@
 | Take a delivery for another business date for new | Nightly deliveries all have one, so nothing would change for them |
 
 - **What remains.** If any owner's delivery changes any value, the night is new, also for a column or group that the query does not read. Two exact answers can then differ by the customer, and `approve` says so. An owner whose approval lacks the term does not compare, so its deliveries are always new.
-  A delivery of the same rows still permits other arguments of a template, and a run without an owner. Under default terms, refusing those would disclose the equality without consent.
+  [Bug 878](bug_878_other_argument_on_equal_rows.md) extends the comparison to templates and to runs without an owner.
   On a new business date, a public table may have other values in as many rows. A recipient can exchange one customer of a public list that way; the log cannot tell such a list from rates, but the owners can read it.
   The row hash is not cryptographic, so a recipient can construct another private list that counts as unchanged.
   A delivery that precedes the approval counts as new until a later one has its rows. An approval of an earlier release, whose `approve` did not announce the disclosure, starts no comparison. Snapshots of an earlier release have no digest, and a coordinator with a new state directory has none of the dropped ones.

@@ -8,11 +8,27 @@
 #include "common/error.h"
 #include "log/absence_rules.h"
 #include "log/controlled_inputs.h"
+#include "log/repeated_rows.h"
 
 namespace tercet {
 namespace {
 
 using Objection = std::optional<std::string>;
+
+// Whether `run`, which read private rows of `reading_owner`, needed the consent of `approval` because earlier
+// runs of `query` had the same rows.
+bool NeededConsentOnRepeatedRows(const LogState& state, const QueryRun& run, const Approval& approval,
+                                 const std::string& reading_owner, const ApprovedQuery& query) {
+  const BatchRecord& batch = *run.batch->record;
+  if (reading_owner != approval.owner) {
+    const Approval other_approval{.owner = reading_owner, .recipient = approval.recipient, .query = query};
+    return ListExposedOwners(state, batch, run.GetQuery(), other_approval, run.batch->log_index)
+        .contains(approval.owner);
+  }
+  if (!batch.compares_repeated_rows) return false;
+  const auto change = FindExposedChange(state, batch, run.GetQuery(), approval, run.batch->log_index);
+  return change && change->has_new_arguments;
+}
 
 // Whether a run after `approval` needed its consent, on any snapshots: one consent permits one answer.
 // Another owner may have approved the query as `other_query`, under other IDs. `batch` selects the rules.
@@ -25,6 +41,12 @@ bool IsConsentUsed(const LogState& state, const BatchRecord& batch, const Approv
   for (const auto& [inputs, runs] : state.ListRunHistories(other_query, approval.recipient)) {
     const bool is_own = inputs.begin()->second.contains(approval.owner);
     if (is_own && batch.compares_table_parts && approval.terms.allows_changed_inputs) continue;
+    const auto needed_consent = [&](const QueryRun& run) {
+      return run.batch->log_index > approval.base_index &&
+             NeededConsentOnRepeatedRows(state, run, approval, inputs.begin()->second.begin()->first,
+                                         other_query);
+    };
+    if (std::ranges::any_of(runs, needed_consent)) return true;
     for (auto run = runs.begin() + 1; run != runs.end(); ++run) {
       if (run->batch->log_index <= approval.base_index) continue;
       const BatchRecord& record = *run->batch->record;
@@ -232,12 +254,17 @@ class ApprovalCheck {
     return WasLogged(version) || (batch_.format >= 5 && HasApprovedRows(version));
   }
 
+  bool AreControlledInputsKnown() const {
+    return std::ranges::all_of(std::views::keys(controllers_), [&](const std::string& table) {
+      return IsKnown(GetControlledVersion(table));
+    });
+  }
+
   bool PrecedesApproval(const QueryRun& run) const { return run.batch->log_index <= approval_.base_index; }
 
   // An approval is consent to one more answer if the owner could see every earlier run, and the new inputs.
   bool IsApprovedSince(const QueryRun& run) const {
-    const auto is_known = [&](const std::string& table) { return IsKnown(GetControlledVersion(table)); };
-    return PrecedesApproval(run) && std::ranges::all_of(std::views::keys(controllers_), is_known) &&
+    return PrecedesApproval(run) && AreControlledInputsKnown() &&
            (format_ < 3 ||
             (approval_.query.consents_to_changed_inputs && !IsConsentUsed(state_, batch_, approval_)));
   }
@@ -306,81 +333,22 @@ class ApprovalCheck {
     return std::nullopt;
   }
 
-  // Whether another snapshot has the rows of a private input of the approving owner.
-  bool HasRedeliveredInput() const {
-    const auto& snapshots = state_.GetSnapshots();
-    return std::ranges::any_of(SelectInputs(batch_, query_, approval_.owner), [&](const auto& input) {
-      const auto snapshot = snapshots.find(input.second.at(approval_.owner));
-      return !snapshot->second.record->IsPublic() &&
-             std::any_of(snapshot, snapshots.end(), [&](const auto& later) {
-               return later.second.first_equal_version != later.first &&
-                      later.second.first_equal_version == snapshot->second.first_equal_version;
-             });
-    });
-  }
-
-  // Whether `run` read the same table parts, and equal rows in each private one whose owner controls no
-  // table. A controller knows the changes of all its parts.
-  bool HasEqualPrivateRows(const QueryRun& run) const {
-    const BatchRecord& earlier = *run.batch->record;
-    for (const auto& [table, parts] : inputs_) {
-      if (!earlier.versions.contains(table) ||
-          !std::ranges::equal(std::views::keys(parts), std::views::keys(earlier.versions.at(table))))
-        return false;
-      for (const auto& [owner, version] : parts) {
-        const bool is_controlled = std::ranges::count(std::views::values(controllers_), owner) > 0;
-        if (!is_controlled && !state_.GetSnapshots().at(version).record->IsPublic() &&
-            !HasEqualDeliveries(state_, batch_, earlier, table, owner))
-          return false;
-      }
-    }
-    return true;
-  }
-
-  // A table that has changed since `run` under --allow-changing. On a new date, a public table may have other
-  // values in as many rows, as exchange rates do. Requires HasEqualPrivateRows(run).
-  std::optional<std::string> FindChangingTable(const QueryRun& run, bool is_new_date) const {
-    const BatchRecord& earlier = *run.batch->record;
-    for (const auto& [table, controller] : controllers_) {
-      if (!AllowsChanges(approval_, table) || HasEqualDeliveries(state_, batch_, earlier, table, controller))
-        continue;
-      const SnapshotRecord& record = *state_.GetSnapshots().at(GetControlledVersion(table)).record;
-      const SnapshotRecord& earlier_record =
-          *state_.GetSnapshots().at(earlier.versions.at(table).at(controller)).record;
-      if (!is_new_date || !record.IsPublic() ||
-          record.manifest.row_bound != earlier_record.manifest.row_bound)
-        return table;
-    }
-    return std::nullopt;
-  }
-
   // If every owner has delivered the rows of an earlier run again, nothing hides the effect of a controlled
-  // change. An approval after that run and that change is consent, as it is without --allow-changing.
+  // change. An approval after that run and that change is consent, as it is on the same snapshots.
   Objection CheckEqualDeliveries() const {
-    if (controllers_.empty() || approval_.terms.changing_tables.empty() ||
-        approval_.terms.allows_changed_inputs || !approval_.query.reads_hidden_rows || !HasRedeliveredInput())
-      return std::nullopt;
-    const auto find_equal_run = [&](const auto& is_selected) {
-      return state_.FindLatestRun(
-          approval_, [&](const QueryRun& run) { return HasEqualPrivateRows(run) && is_selected(run); });
-    };
-    const std::optional<QueryRun> latest_run = find_equal_run([](const QueryRun&) { return true; });
-    const auto is_known = [&](const std::string& table) { return IsKnown(GetControlledVersion(table)); };
-    if (!latest_run || IsFirstStaleRun(state_.ListRuns(approval_, batch_, query_)) ||
-        (PrecedesApproval(*latest_run) && std::ranges::all_of(std::views::keys(controllers_), is_known)))
-      return std::nullopt;
-    const bool is_new_date = !batch_.business_date.empty() && !find_equal_run([&](const QueryRun& run) {
-      return run.batch->record->business_date == batch_.business_date;
-    });
-    if (find_equal_run([&](const QueryRun& run) { return !FindChangingTable(run, is_new_date); }))
-      return std::nullopt;
-    const std::string table = FindChangingTable(*latest_run, is_new_date).value();
+    const std::optional<ExposedChange> change = FindExposedChange(state_, batch_, query_, approval_);
+    if (!change || IsFirstStaleRun(state_.ListRuns(approval_, batch_, query_))) return std::nullopt;
+    const bool has_consent = change->has_new_arguments
+                                 ? IsApprovedSince(change->run)
+                                 : PrecedesApproval(change->run) && AreControlledInputsKnown();
+    if (has_consent) return std::nullopt;
     return fmt::format(
-        "for a second answer on the same rows: batch {} ran it with another snapshot of {}, which {} "
-        "controls, "
-        "and a delivery of the same rows by every owner does not hide that change; each must consent by "
-        "running `tercet approve` again",
-        latest_run->batch->record->batch_id, table, controllers_.at(table));
+        "for a second answer on the same rows: batch {} ran it with {}, which {} controls, and a delivery of "
+        "the same rows by every owner does not hide that change; each must consent by running `tercet "
+        "approve` again",
+        change->run.batch->record->batch_id,
+        change->table ? "another snapshot of " + *change->table : "other arguments",
+        change->table ? controllers_.at(*change->table) : batch_.recipient);
   }
 
   const LogState& state_;
@@ -398,28 +366,31 @@ class ApprovalCheck {
 void AddAbsenceObjections(const LogState& state, const BatchRecord& batch, const BatchQuery& query,
                           const Approval& other_approval, int format,
                           std::map<std::string, std::string>& objections) {
+  const auto add_objection = [&](const std::string& owner, const QueryRun& run, std::string_view remedy) {
+    const Approval* approval = state.GetApprovals().FindApproval(owner, ComputeApprovalHash(query),
+                                                                 batch.recipient, batch.policy_hash, format);
+    const bool has_consent = approval != nullptr && approval->base_index >= run.batch->log_index &&
+                             (format < 3 || (approval->query.consents_to_absence &&
+                                             !IsConsentUsed(state, batch, *approval, other_approval.query)));
+    const bool has_standing_consent =
+        approval != nullptr && approval->terms.allows_omission &&
+        (batch.omitted_owners.contains(owner) || run.batch->record->omitted_owners.contains(owner));
+    if (owner == batch.recipient || has_consent || has_standing_consent) return;
+    objections.emplace(
+        owner, fmt::format("for answers both with and without its data, of which batch {} has one; the other "
+                           "owners must {}, or it must consent by running `tercet approve` again",
+                           run.batch->record->batch_id, remedy));
+  };
   const std::vector<QueryRun> runs = state.ListRuns(other_approval, batch, query);
   std::set<std::string> owners = state.ListOwners(batch, query);
   for (const QueryRun& run : runs) owners.merge(state.ListOwners(*run.batch->record, run.GetQuery()));
   for (const std::string& owner : owners) {
-    for (const QueryRun& run : ListSubtractableRuns(state, runs, batch, query, owner, other_approval.owner)) {
-      const Approval* approval = state.GetApprovals().FindApproval(
-          owner, ComputeApprovalHash(query), batch.recipient, batch.policy_hash, format);
-      const bool has_consent =
-          approval != nullptr && approval->base_index >= run.batch->log_index &&
-          (format < 3 || (approval->query.consents_to_absence &&
-                          !IsConsentUsed(state, batch, *approval, other_approval.query)));
-      const bool has_standing_consent =
-          approval != nullptr && approval->terms.allows_omission &&
-          (batch.omitted_owners.contains(owner) || run.batch->record->omitted_owners.contains(owner));
-      if (owner == batch.recipient || has_consent || has_standing_consent) continue;
-      objections.emplace(
-          owner,
-          fmt::format(
-              "for answers both with and without its data, of which batch {} has one; "
-              "the other owners must add new snapshots, or it must consent by running `tercet approve` again",
-              run.batch->record->batch_id));
-    }
+    for (const QueryRun& run : ListSubtractableRuns(state, runs, batch, query, owner, other_approval.owner))
+      add_objection(owner, run, "add new snapshots");
+  }
+  for (const auto& [owner, equal_runs] : ListExposedOwners(state, batch, query, other_approval)) {
+    for (const QueryRun& run : equal_runs)
+      add_objection(owner, run, "deliver other rows than that batch read");
   }
 }
 

@@ -125,7 +125,14 @@ const std::optional<std::string>& LogState::GetRejection(const std::string& stat
 }
 
 void LogState::ApplyRecord(const LogEntry& entry, const ApprovalRecord& record) {
+  for (const auto& [table, groups] : record.equal_versions) {
+    for (const std::set<uint64_t>& versions : groups)
+      CheckEqualVersions(versions, table, entry.statement.author);
+  }
   approvals_.ApplyRecord(entry, record, format_);
+  for (const auto& [table, groups] : record.equal_versions) {
+    for (const std::set<uint64_t>& versions : groups) MergeEqualVersions(versions);
+  }
   for (const ApprovedQuery& query : record.queries) {
     for (const auto& [table, parts] : query.required_versions) {
       for (const auto& [owner, version] : parts) retention_indexes_[version] = entry.position.index;
@@ -312,6 +319,19 @@ std::optional<QueryRun> LogState::FindLatestRun(
     if (run != runs->second.rend()) MergeRuns(*this, {*run}, latest_runs);
   }
   return latest_runs.empty() ? std::nullopt : std::optional(latest_runs.back());
+}
+
+std::vector<QueryRun> LogState::SelectRuns(const Approval& approval,
+                                           const std::function<bool(const QueryRun&)>& is_selected) const {
+  std::vector<QueryRun> merged;
+  for (const std::string& query_id : approval.query.ListIds()) {
+    const auto runs = runs_by_owner_.find({{query_id, approval.recipient}, approval.owner});
+    if (runs == runs_by_owner_.end()) continue;
+    std::vector<QueryRun> selected_runs;
+    std::ranges::copy_if(runs->second, std::back_inserter(selected_runs), is_selected);
+    MergeRuns(*this, selected_runs, merged);
+  }
+  return merged;
 }
 
 RunHistories LogState::ListRunHistories(const ApprovedQuery& query, const std::string& recipient) const {

@@ -163,6 +163,9 @@ class LogState {
   // The last of them, on any snapshots of that owner, that passes `is_selected`.
   std::optional<QueryRun> FindLatestRun(const Approval& approval,
                                         const std::function<bool(const QueryRun&)>& is_selected) const;
+  // All of those that pass `is_selected`, in the order of acceptance.
+  std::vector<QueryRun> SelectRuns(const Approval& approval,
+                                   const std::function<bool(const QueryRun&)>& is_selected) const;
   // ListRuns for all inputs of all owners.
   RunHistories ListRunHistories(const ApprovedQuery& query, const std::string& recipient) const;
   // The seed that the next batch should use; std::nullopt if its submitter should draw one.
@@ -228,6 +231,11 @@ class LogState {
   // others only under the policies for which it is valid, as all snapshots did in format 1.
   bool HasRevertedPolicy(uint64_t version) const;
   bool CouldBeFormat2Pruning(uint64_t version) const;
+  // Throws UserError unless each of `versions` is a private snapshot of that table part.
+  void CheckEqualVersions(const std::set<uint64_t>& versions, const std::string& table,
+                          const std::string& owner) const;
+  // Gives the snapshots whose first_equal_version is in `versions` that of the first of `versions`.
+  void MergeEqualVersions(const std::set<uint64_t>& versions);
   void CheckBatchId(const std::string& author, const BatchRecord& record) const;
   QueryOutcome AdmitQuery(const LogEntry& entry, const BatchRecord& record, size_t query) const;
   void CheckConcurrentReruns(const CarryOverRecord& record) const;

@@ -22,6 +22,9 @@ namespace tercet {
 // The format that this program writes. A log is replayed through its rules, so each format keeps its own.
 inline constexpr int kRecordFormat = 5;
 
+// The parameter of a template whose default is the business date.
+inline constexpr const char* kBusinessDateParameter = "as_of";
+
 // Snapshot versions by table, then owner (the publisher, for a public table). A version is the index of
 // the snapshot's log entry, or the preceding version plus one if that is larger.
 using SnapshotVersions = std::map<std::string, std::map<std::string, uint64_t>>;
@@ -142,6 +145,8 @@ struct ApprovalRecord {
   uint64_t base_index = 0;
   ApprovalTerms terms;
   int64_t start_nanoseconds = 0;  // with base_index, a CommandOrder
+  // By compared table: as in SnapshotRecord, for each retained snapshot that was added without a comparison.
+  std::map<std::string, std::set<std::set<uint64_t>>> equal_versions;
 };
 
 // Withdraws the author's approvals under every policy.
@@ -217,6 +222,8 @@ struct BatchRecord {
   TableParts stale_parts;                // whose versions are too old for `business_date`
   std::string build_id;                  // of the program that compiled `plan_hash`; empty before format 5
   int format = kRecordFormat;            // of the record, which selects the rules on changed inputs
+  // The rules on arguments and absent owners also apply to deliveries of the same rows (log/repeated_rows.h).
+  bool compares_repeated_rows = false;
 
   // The owners of the stale parts that `query` reads.
   std::set<std::string> ListStaleOwners(const BatchQuery& query) const;

@@ -26,6 +26,26 @@ std::string HashPublicRows(const SnapshotRecord& snapshot) {
 
 }  // namespace
 
+void LogState::CheckEqualVersions(const std::set<uint64_t>& versions, const std::string& table,
+                                  const std::string& owner) const {
+  for (const uint64_t version : versions) {
+    const auto equal = snapshots_.find(version);
+    if (equal == snapshots_.end() || equal->second.owner != owner || equal->second.record->table != table ||
+        equal->second.record->IsPublic())
+      throw UserError(fmt::format("equal_versions lists {}, which is no private snapshot of table {} at {}",
+                                  version, table, owner));
+  }
+}
+
+// There are several if equal snapshots were added without a comparison.
+void LogState::MergeEqualVersions(const std::set<uint64_t>& versions) {
+  if (versions.size() < 2) return;
+  const uint64_t first_equal_version = snapshots_.at(*versions.begin()).first_equal_version;
+  for (LoggedSnapshot& snapshot : std::views::values(snapshots_)) {
+    if (versions.contains(snapshot.first_equal_version)) snapshot.first_equal_version = first_equal_version;
+  }
+}
+
 void LogState::ApplyRecord(const LogEntry& entry, SnapshotRecord record) {
   DeliveryRecord delivery;
   delivery.snapshots.push_back(std::move(record));
@@ -45,14 +65,9 @@ void LogState::ApplyRecord(const LogEntry& entry, DeliveryRecord record) {
           "snapshot {} of table {}, whose rows this one would keep, was dropped; repeat the command",
           snapshot.kept_version, snapshot.table));
     }
-    for (const uint64_t version : snapshot.equal_versions) {
-      const auto equal = snapshots_.find(version);
-      if (equal == snapshots_.end() || equal->second.owner != owner ||
-          equal->second.record->table != snapshot.table || equal->second.record->IsPublic() ||
-          snapshot.IsPublic())
-        throw UserError(fmt::format("equal_versions lists {}, which is no private snapshot of table {} at {}",
-                                    version, snapshot.table, owner));
-    }
+    if (snapshot.IsPublic() && !snapshot.equal_versions.empty())
+      throw UserError("equal_versions is not empty for the public table " + snapshot.table);
+    CheckEqualVersions(snapshot.equal_versions, snapshot.table, owner);
     if (!tables.insert(snapshot.table).second)
       throw UserError("the delivery has two snapshots of table " + snapshot.table);
     for (const auto& [version, later] : std::views::reverse(snapshots_)) {
@@ -78,12 +93,7 @@ void LogState::ApplyRecord(const LogEntry& entry, DeliveryRecord record) {
     const uint64_t first_equal_version =
         snapshot.equal_versions.empty() ? content_version
                                         : snapshots_.at(*snapshot.equal_versions.begin()).first_equal_version;
-    if (snapshot.equal_versions.size() > 1) {  // equal snapshots that were added without a comparison
-      for (LoggedSnapshot& earlier : std::views::values(snapshots_)) {
-        if (snapshot.equal_versions.contains(earlier.first_equal_version))
-          earlier.first_equal_version = first_equal_version;
-      }
-    }
+    MergeEqualVersions(snapshot.equal_versions);
     const auto shared_record = std::make_shared<const SnapshotRecord>(std::move(snapshot));
     snapshots_[version] = {.owner = owner,
                            .unix_time = entry.unix_time,

@@ -38,6 +38,9 @@ def test_a_template_is_requested_approved_and_revoked_by_id(
 
     for owner in OWNERS:
         tercet.run("snapshot", "add", f"--as={owner}", "sales", running_federation.get_sales_path(owner))
+    assert "same rows" in tercet.run(*run, "--param=minimum=8", expected_exit_code=1).stderr
+    for owner in OWNERS:
+        tercet.run("approve", f"--as={owner}", f"--id={query_id}")
     tercet.run(*run, "--param=minimum=8")
     wait_until(lambda: "$minimum (7 to 8)" in tercet.run("audit", "--as=south").stdout)
     first, second = json.loads(tercet.run("audit", "--as=south", "--format=json").stdout)["releases"]

@@ -19,6 +19,7 @@
 #include "server/coordinator/policy/pending_policy.h"
 #include "server/coordinator/policy/policy_adoption.h"
 #include "server/coordinator/policy/policy_service.h"
+#include "server/coordinator/snapshots/equal_snapshots.h"
 #include "server/coordinator/snapshots/logged_catalog.h"
 #include "server/plans/query_screen.h"
 #include "server/sql/query_identity.h"
@@ -381,7 +382,9 @@ std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context,
       report.refusal = error.what();
     }
   }
-  if (!request.is_dry_run && !record.queries.empty()) context.log.CommitRecord(record, kLogTimeout);
+  if (request.is_dry_run || record.queries.empty()) return reports;
+  CompareRetainedSnapshots(context, record);
+  context.log.CommitRecord(record, kLogTimeout);
   return reports;
 }
 

@@ -22,6 +22,9 @@ class ConsentReview {
         query_{.tables = tables, .feedback_recipients = approval.query.feedback_recipients},
         requested_runs_(requested_runs),
         approval_(approval) {
+    for (const auto& [version, snapshot] : state.GetSnapshots()) {
+      if (!snapshot.is_dropped) retained_rows_.insert(snapshot.first_equal_version);
+    }
     for (auto& [inputs, runs] : state.ListRunHistories(approval.query, approval.recipient)) {
       if (!IsRetained(inputs)) continue;
       (inputs.begin()->second.contains(approval.owner) ? own_histories_ : other_histories_)
@@ -158,10 +161,12 @@ class ConsentReview {
     return std::nullopt;
   }
 
+  // Whether the rows of each input are in a snapshot that is not dropped.
   bool IsRetained(const SnapshotVersions& inputs) const {
-    return std::ranges::none_of(
-        inputs | std::views::values | std::views::join | std::views::values,
-        [&](uint64_t version) { return state_.GetSnapshots().at(version).is_dropped; });
+    return std::ranges::all_of(
+        inputs | std::views::values | std::views::join | std::views::values, [&](uint64_t version) {
+          return retained_rows_.contains(state_.GetSnapshots().at(version).first_equal_version);
+        });
   }
 
   bool IsAbsenceExpected() const {
@@ -224,22 +229,32 @@ class ConsentReview {
   const BatchQuery query_;
   const Runs& requested_runs_;
   const Approval& approval_;
+  std::set<uint64_t> retained_rows_;  // the first_equal_version of each snapshot that is not dropped
   // On retained snapshots of the approving owner, and of other owners. The latest is first.
   std::vector<Runs> own_histories_;
   std::vector<Runs> other_histories_;
 };
+
+// What makes the rules of log/repeated_rows.h depend on the deliveries of the approving owner.
+std::optional<std::string_view> FindComparisonCause(const Approval& approval) {
+  if (!approval.terms.changing_tables.empty()) return "Under --allow-changing";
+  if (!approval.terms.absent_owners.empty()) return "Under --allow-absent";
+  if (approval.query.query_template && approval.owner != approval.recipient)
+    return "Since this is a template";
+  return std::nullopt;
+}
 
 }  // namespace
 
 std::vector<std::string> DecideConsents(const LogState& state, const std::vector<std::string>& tables,
                                         const std::vector<QueryRun>& requested_runs, Approval& approval) {
   std::vector<std::string> notices;
-  if (!approval.terms.changing_tables.empty()) {
+  if (const std::optional<std::string_view> cause = FindComparisonCause(approval)) {
     approval.query.compared_tables = {tables.begin(), tables.end()};
     notices.push_back(fmt::format(
-        "Under --allow-changing, every organization sees when {} delivers a private table of this "
-        "query with the same rows as an earlier delivery.",
-        approval.owner));
+        "{}, every organization sees when {} delivers a private table of this query with the same rows as an "
+        "earlier delivery.",
+        *cause, approval.owner));
   }
   if (approval.owner == approval.recipient) return notices;
   const ConsentReview review(state, tables, requested_runs, approval);

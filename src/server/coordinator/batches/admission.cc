@@ -31,8 +31,6 @@ namespace {
 
 // The log rejects a batch if a revocation, a drop or a batch of the same ID precedes it.
 constexpr int kMaxAdmissionAttempts = 3;
-// The parameter whose default is the business date.
-const std::string kBusinessDateParameter = "as_of";
 
 // A hint, which affects only the time: nothing runs before the batch is in the log.
 constexpr Method<BatchRecord, NoBody> kAnnounceBatch{
@@ -249,7 +247,8 @@ BatchRecord MakeBatchRecord(const CoordinatorContext& context, const BatchReques
                     .absent_owners = request.absent_owners,
                     .counts_absent_inputs = true,
                     .compares_table_parts = true,
-                    .omitted_owners = decision.omitted_owners};
+                    .omitted_owners = decision.omitted_owners,
+                    .compares_repeated_rows = true};
   for (const auto& [table, parts] : decision.stale_versions) {
     for (const auto& [owner, version] : parts) {
       // The owner may have delivered since the decision.

@@ -15,17 +15,26 @@ std::string FormatRowDigest(const StoredList& list) {
   return fmt::format("{} {}", CountSnapshotRows(list.snapshot), list.row_hash);
 }
 
-// This organization's private snapshots of `table`, or none without its consent to a comparison.
-std::vector<LoggedSnapshot> ListComparableSnapshots(const CoordinatorContext& context,
-                                                    const std::string& table) {
+ChecksummedStore OpenDigestStore(const CoordinatorContext& context) {
+  return ChecksummedStore(context.state_directory / "row_digests", context.file_system);
+}
+
+bool HasComparisonConsent(const CoordinatorContext& context, const std::string& table) {
   const auto has_consent = [&](const Approval* approval) {
     return approval->owner == context.organization && approval->query.compared_tables.contains(table) &&
            !approval->IsExpiredAt(std::time(nullptr));
   };
+  return context.log.ReadState([&](const LogState& state) {
+    return std::ranges::any_of(state.GetApprovals().ListApprovals(context.federation.policy_hash),
+                               has_consent);
+  });
+}
+
+// Of this organization, with the dropped ones.
+std::vector<LoggedSnapshot> ListPrivateSnapshots(const CoordinatorContext& context,
+                                                 const std::string& table) {
   std::vector<LoggedSnapshot> snapshots;
   context.log.ReadState([&](const LogState& state) {
-    if (std::ranges::none_of(state.GetApprovals().ListApprovals(context.federation.policy_hash), has_consent))
-      return;
     for (const auto& [version, snapshot] : state.GetSnapshots()) {
       if (snapshot.owner == context.organization && snapshot.record->table == table &&
           !snapshot.record->IsPublic())
@@ -60,12 +69,37 @@ void CompareWithEarlierSnapshots(const CoordinatorContext& context, SnapshotRepl
                                              .record = std::make_shared<SnapshotRecord>(record),
                                              .list_id = record.snapshot_id});
   const std::string digest = FormatRowDigest(list);
-  ChecksummedStore store(context.state_directory / "row_digests", context.file_system);
+  ChecksummedStore store = OpenDigestStore(context);
   store.WriteValue(record.snapshot_id, digest);
-  for (const LoggedSnapshot& snapshot : ListComparableSnapshots(context, record.table)) {
+  if (!HasComparisonConsent(context, record.table)) return;
+  for (const LoggedSnapshot& snapshot : ListPrivateSnapshots(context, record.table)) {
     if (!record.equal_versions.contains(snapshot.first_equal_version) &&
         FindRowDigest(store, replicas, snapshot) == digest)
       record.equal_versions.insert(snapshot.first_equal_version);
+  }
+}
+
+void CompareRetainedSnapshots(const CoordinatorContext& context, ApprovalRecord& record) {
+  std::set<std::string> tables;
+  for (const ApprovedQuery& query : record.queries) {
+    if (query.query_template || !record.terms.absent_owners.empty())
+      tables.insert(query.compared_tables.begin(), query.compared_tables.end());
+  }
+  for (const std::string& table : tables) {
+    ChecksummedStore store = OpenDigestStore(context);
+    std::map<std::string, std::set<uint64_t>> versions_by_digest;
+    std::set<std::string> retained_digests;
+    for (const LoggedSnapshot& snapshot : ListPrivateSnapshots(context, table)) {
+      const std::optional<std::string> digest = store.ReadRestorableValue(snapshot.record->snapshot_id);
+      if (!digest) continue;
+      versions_by_digest[*digest].insert(snapshot.first_equal_version);
+      if (!snapshot.is_dropped) retained_digests.insert(*digest);
+    }
+    std::set<std::set<uint64_t>> groups;  // in an order that does not depend on the digests
+    for (const std::string& digest : retained_digests) {
+      if (versions_by_digest.at(digest).size() > 1) groups.insert(versions_by_digest.at(digest));
+    }
+    if (!groups.empty()) record.equal_versions[table] = std::move(groups);
   }
 }
 

@@ -12,4 +12,9 @@ namespace tercet {
 void CompareWithEarlierSnapshots(const CoordinatorContext& context, SnapshotReplicas& replicas,
                                  SnapshotRecord& record);
 
+// Sets `record.equal_versions` for the `compared_tables` of its templates, and for all of them under
+// --allow-absent: a delivery that precedes the approval must not permit another argument or set of owners.
+// Skips the snapshots that have no stored digest.
+void CompareRetainedSnapshots(const CoordinatorContext& context, ApprovalRecord& record);
+
 }  // namespace tercet

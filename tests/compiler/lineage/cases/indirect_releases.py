@@ -108,5 +108,6 @@ def case_template_argument_outside_of_sample(federation: Federation) -> None:
         federation.approve_query(query_file, ["b"])
     result = federation.run_query(query_file, "--param", "end=1501")
     check_condition(is_refusal(result, "row by row"), "a row-level refusal", result)
-    federation.load_table("b", "loans", privacy.LOAN_ROWS)  # a withheld answer counts as that of its delivery
+    with federation.use_default_terms():  # a withheld answer counts as that of its rows
+        federation.approve_query(query_file, ["b"])
     check_success(federation.run_query(query_file, "--param", "end=1700"), "`run` with a wide range")

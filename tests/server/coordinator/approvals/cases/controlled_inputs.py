@@ -315,7 +315,8 @@ def case_same_rows_for_new_dates(federation: Federation) -> None:
     check_success(run_night(2, "50, 100"), "a night with as many public rows")
     check_refusal(run_night(2, "0, 100, 2"), SAME_ROWS)
     check_refusal(run_night(3, "51"), SAME_ROWS)
-    check_success(run_night(4, "50", "--param=as_of=2026-01-09"), "another argument on the first list")
+    check_refusal(run_night(4, "50", "--param=as_of=2026-01-09"), SAME_ROWS)
+    check_success(run_night(5, "50"), "another night on the first list")
 
 
 def case_feedback_recipient_publishes_input(federation: Federation) -> None:

@@ -2,6 +2,7 @@
 
 import consents
 import privacy
+from controlled_inputs import SAME_ROWS, approve_sql, check_refusal, deliver_loans, run_report, start_banks
 from support import Federation, check_condition, check_rows, check_success, is_refusal
 
 
@@ -40,4 +41,75 @@ def case_other_argument_on_repeated_rows(federation: Federation) -> None:
     check_rows(federation.run_query(query_file, "--param=end=1500"), [["624750"]])
     federation.load_table("b", "loans", privacy.LOAN_ROWS)
     result = federation.run_query(query_file, "--param=end=1501")
-    check_condition(result.exit_code == 1, "a refusal of the second answer", result)
+    check_condition(
+        is_refusal(result, "a delivery of the same rows"), "a refusal of the second answer", result
+    )
+    check_rows(federation.run_query(query_file, "--param=end=1500"), [["624750"]])
+
+
+def deliver_bank(federation, bank, amount, *options):
+    select = f"SELECT '{bank}' AS bank, i AS borrower, {amount} AS amount FROM range(100) numbers(i)"
+    federation.load_table(bank, "loans", select, *options)
+
+
+def case_arguments_over_several_nights(federation: Federation) -> None:
+    """One owner's change permits other arguments. On the same rows, one approval permits one more answer."""
+    start_banks(federation)
+    sql = "-- param $end BIGINT BETWEEN 110 AND 190\nSELECT sum(amount) FROM loans WHERE amount < $end"
+    approve_sql(federation, sql)
+    check_rows(run_report(federation, "--param=end=150"), [["18675"]])
+    for bank, amount in (("b", "100 + i"), ("c", "100 + i"), ("d", "101 + i")):
+        deliver_bank(federation, bank, amount)
+    check_rows(run_report(federation, "--param=end=151"), [["19025"]])
+    deliver_loans(federation)  # the rows of the first night
+    check_refusal(run_report(federation, "--param=end=152"), SAME_ROWS)
+    for bank in "bcd":
+        result = federation.run_command("snapshot", "prune", "--keep-last=1", organization=bank)
+        check_success(result, "`prune`")
+    approve_sql(federation, sql)
+    check_rows(run_report(federation, "--param=end=152"), [["19578"]])
+    for bank, amount in (("b", "100 + i"), ("c", "100 + i"), ("d", "101 + i")):
+        deliver_bank(federation, bank, amount)
+    check_refusal(run_report(federation, "--param=end=153"), SAME_ROWS)
+
+
+def case_absent_owner_on_repeated_rows(federation: Federation) -> None:
+    """A run without d needs its consent if b and c repeat their rows, also before they allow its absence."""
+    start_banks(federation)
+    sql = "SELECT sum(amount) FROM loans"
+    approve_sql(federation, sql)
+    check_rows(run_report(federation), [["44850"]])
+    deliver_loans(federation)
+    approve_sql(federation, sql, "--allow-absent=d", owners="bc")
+    refusal = "not approved by d for answers both with and without"
+    check_refusal(run_report(federation, "--without=d"), refusal)
+    deliver_loans(federation)
+    check_refusal(run_report(federation, "--without=d"), refusal)
+    deliver_bank(federation, "c", "101 + i")
+    check_rows(run_report(federation, "--without=d"), [["30000"]])
+    for bank, amount in (("b", "100 + i"), ("c", "101 + i"), ("d", "102 + i")):
+        deliver_bank(federation, bank, amount)
+    check_refusal(run_report(federation), refusal)
+    approve_sql(federation, sql, owners="d")
+    check_rows(run_report(federation), [["45150"]])
+    for bank, amount in (("b", "100 + i"), ("c", "101 + i"), ("d", "103 + i")):
+        deliver_bank(federation, bank, amount)
+    check_rows(run_report(federation), [["45250"]])
+    deliver_loans(federation)  # d's consent is used
+    check_refusal(run_report(federation, "--without=d"), refusal)
+
+
+def case_comparison_is_announced(federation: Federation) -> None:
+    """`approve` reports the comparison of deliveries for a template and for --allow-absent, and only then."""
+    start_banks(federation)
+    plain_sql = "SELECT sum(amount) FROM loans"
+    template_sql = f"-- param $end BIGINT BETWEEN 110 AND 190\n{plain_sql} WHERE amount < $end"
+    for sql, terms, is_expected in (
+        (plain_sql, [], False),
+        (plain_sql, ["--allow-absent=d"], True),
+        (template_sql, [], True),
+    ):
+        with federation.use_default_terms():
+            result = federation.run_command("approve", federation.write_query(sql), *terms, organization="b")
+        has_notice = "every organization sees when b" in check_success(result, "`approve`").stdout
+        check_condition(has_notice == is_expected, f"a notice: {is_expected}", result)

@@ -95,7 +95,8 @@ def case_part_of_absent_owner(federation: Federation) -> None:
     check_success(
         federation.run_command("fetch", "first", "--wait", "-o", "parts", organization="e"), "`fetch`"
     )
-    load_loans(federation, "bcd")
+    load_loans(federation, "bcd")  # the same rows, so e must consent to a run without it
+    check_success(federation.run_command("approve", query_file, organization="e"), "`approve`")
     check_success(federation.run_command("run", query_file, "--batch-id=second", "--without=e"), "`run`")
     result = federation.run_command("fetch", "second", "--wait", "-o", "parts", organization="e")
     check_condition(is_refusal(result, "no part for e, which was omitted"), "the cause", result)

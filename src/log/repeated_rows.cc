@@ -1,0 +1,165 @@
+#include "log/repeated_rows.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "log/absence_rules.h"
+#include "log/approval_rules.h"
+#include "log/controlled_inputs.h"
+
+namespace tercet {
+namespace {
+
+// Compares one run with the earlier ones that read private rows of the owner of an approval.
+class RowComparison {
+ public:
+  RowComparison(const LogState& state, const BatchRecord& batch, const BatchQuery& query,
+                const Approval& approval, uint64_t end_index)
+      : state_(state),
+        batch_(batch),
+        query_(query),
+        approval_(approval),
+        end_index_(end_index),
+        inputs_(SelectInputs(batch, query)),
+        controllers_(ListControlledParts(batch, query, approval.owner)) {}
+
+  std::optional<ExposedChange> FindExposedChange() const {
+    const bool can_change = (!controllers_.empty() && !approval_.terms.changing_tables.empty()) ||
+                            (batch_.compares_repeated_rows && !query_.arguments.empty());
+    if (!can_change || approval_.terms.allows_changed_inputs || !approval_.query.reads_hidden_rows ||
+        !HasRedeliveredInput())
+      return std::nullopt;
+    const std::vector<QueryRun> runs =
+        ListRuns([&](const QueryRun& run) { return HasEqualParts(run) && HasEqualCommonRows(run); });
+    const bool is_new_date =
+        !batch_.business_date.empty() && std::ranges::none_of(runs, [&](const QueryRun& run) {
+          return run.batch->record->business_date == batch_.business_date;
+        });
+    const auto has_equal_arguments = [&](const QueryRun& run) { return HasEqualArguments(run, is_new_date); };
+    if (runs.empty() || std::ranges::any_of(runs, [&](const QueryRun& run) {
+          return has_equal_arguments(run) && !FindChangingTable(run, is_new_date);
+        }))
+      return std::nullopt;
+    return ExposedChange{runs.back(), FindChangingTable(runs.back(), is_new_date),
+                         std::ranges::none_of(runs, has_equal_arguments)};
+  }
+
+  std::map<std::string, std::vector<QueryRun>> ListExposedOwners() const {
+    if (!batch_.compares_repeated_rows || !HasRedeliveredInput()) return {};
+    std::map<std::string, std::vector<QueryRun>> runs_by_owner;
+    for (const QueryRun& run : ListRuns([&](const QueryRun& candidate) {
+           return candidate.GetQuery().absent_owners != query_.absent_owners && HasEqualCommonRows(candidate);
+         })) {
+      std::vector<std::string> owners;
+      std::ranges::set_symmetric_difference(run.GetQuery().absent_owners, query_.absent_owners,
+                                            std::back_inserter(owners));
+      for (const std::string& owner : owners) runs_by_owner[owner].push_back(run);
+    }
+    for (auto& [owner, runs] : runs_by_owner) {
+      // Otherwise one run without the owner would block every night until another owner's rows change.
+      const bool has_pair = !ListRuns([&](const QueryRun& run) {
+                               return HasEqualParts(run) && HasEqualCommonRows(run, owner);
+                             }).empty();
+      runs = has_pair ? std::vector<QueryRun>()
+                      : ListSubtractableRuns(state_, runs, batch_, query_, owner, approval_.owner);
+    }
+    std::erase_if(runs_by_owner, [](const auto& entry) { return entry.second.empty(); });
+    return runs_by_owner;
+  }
+
+ private:
+  std::vector<QueryRun> ListRuns(const std::function<bool(const QueryRun&)>& is_selected) const {
+    return state_.SelectRuns(approval_, [&](const QueryRun& run) {
+      return run.batch->log_index < end_index_ && is_selected(run);
+    });
+  }
+
+  // Whether another snapshot has the rows of a private input of the approving owner.
+  bool HasRedeliveredInput() const {
+    const auto& snapshots = state_.GetSnapshots();
+    return std::ranges::any_of(SelectInputs(batch_, query_, approval_.owner), [&](const auto& input) {
+      const auto snapshot = snapshots.find(input.second.at(approval_.owner));
+      return !snapshot->second.record->IsPublic() &&
+             std::any_of(snapshot, snapshots.end(), [&](const auto& later) {
+               return later.second.first_equal_version != later.first &&
+                      later.second.first_equal_version == snapshot->second.first_equal_version;
+             });
+    });
+  }
+
+  bool HasEqualParts(const QueryRun& run) const {
+    const SnapshotVersions& versions = run.batch->record->versions;
+    return std::ranges::all_of(inputs_, [&](const auto& input) {
+      return versions.contains(input.first) &&
+             std::ranges::equal(std::views::keys(input.second), std::views::keys(versions.at(input.first)));
+    });
+  }
+
+  // Whether `run` has equal rows in each private part that both runs read, and whose owner is not
+  // `ignored_owner` and controls no table. A controller knows the changes of all its parts.
+  bool HasEqualCommonRows(const QueryRun& run, const std::string& ignored_owner = "") const {
+    const BatchRecord& earlier = *run.batch->record;
+    for (const auto& [table, parts] : inputs_) {
+      for (const auto& [owner, version] : parts) {
+        const bool is_controlled = std::ranges::count(std::views::values(controllers_), owner) > 0;
+        if (!is_controlled && owner != ignored_owner && FindVersion(earlier.versions, table, owner) &&
+            !state_.GetSnapshots().at(version).record->IsPublic() &&
+            !HasEqualDeliveries(state_, batch_, earlier, table, owner))
+          return false;
+      }
+    }
+    return true;
+  }
+
+  // The owners' deliveries determine a new business date, so it is no argument that the recipient chooses.
+  bool HasEqualArguments(const QueryRun& run, bool is_new_date) const {
+    if (!batch_.compares_repeated_rows) return true;
+    QueryArguments arguments = run.GetQuery().arguments;
+    if (arguments == query_.arguments) return true;
+    if (is_new_date) arguments[kBusinessDateParameter] = batch_.business_date;
+    return arguments == query_.arguments;
+  }
+
+  // A table that has changed since `run` under --allow-changing. On a new date, a public table may have other
+  // values in as many rows, as exchange rates do. Requires HasEqualParts(run).
+  std::optional<std::string> FindChangingTable(const QueryRun& run, bool is_new_date) const {
+    const BatchRecord& earlier = *run.batch->record;
+    for (const auto& [table, controller] : controllers_) {
+      if (!AllowsChanges(approval_, table) || HasEqualDeliveries(state_, batch_, earlier, table, controller))
+        continue;
+      const SnapshotRecord& record = *state_.GetSnapshots().at(inputs_.at(table).at(controller)).record;
+      const SnapshotRecord& earlier_record =
+          *state_.GetSnapshots().at(earlier.versions.at(table).at(controller)).record;
+      if (!is_new_date || !record.IsPublic() ||
+          record.manifest.row_bound != earlier_record.manifest.row_bound)
+        return table;
+    }
+    return std::nullopt;
+  }
+
+  const LogState& state_;
+  const BatchRecord& batch_;
+  const BatchQuery& query_;
+  const Approval& approval_;
+  const uint64_t end_index_;
+  const SnapshotVersions inputs_;
+  const std::map<std::string, std::string> controllers_;  // by table
+};
+
+}  // namespace
+
+std::optional<ExposedChange> FindExposedChange(const LogState& state, const BatchRecord& batch,
+                                               const BatchQuery& query, const Approval& approval,
+                                               uint64_t end_index) {
+  return RowComparison(state, batch, query, approval, end_index).FindExposedChange();
+}
+
+std::map<std::string, std::vector<QueryRun>> ListExposedOwners(const LogState& state,
+                                                               const BatchRecord& batch,
+                                                               const BatchQuery& query,
+                                                               const Approval& other_approval,
+                                                               uint64_t end_index) {
+  return RowComparison(state, batch, query, other_approval, end_index).ListExposedOwners();
+}
+
+}  // namespace tercet
