@@ -16,8 +16,11 @@ namespace {
 template <typename Struct>
 auto TieMembers(Struct& value) {
   if constexpr (std::same_as<const Struct, const CatalogContent>) {
-    auto& [manifests, public_rows, size_bounds, public_statistics] = value;
-    return std::tie(manifests, public_rows, size_bounds, public_statistics);
+    auto& [manifests, public_rows, size_bounds, public_statistics, earlier_policy] = value;
+    return std::tie(manifests, public_rows, size_bounds, public_statistics, earlier_policy);
+  } else if constexpr (std::same_as<const Struct, const EarlierPolicy>) {
+    auto& [policy_hash, policy_text, schema_sql, organizations] = value;
+    return std::tie(policy_hash, policy_text, schema_sql, organizations);
   } else if constexpr (std::same_as<const Struct, const Manifest>) {
     auto& [row_bound, key_bounds, columns] = value;
     return std::tie(row_bound, key_bounds, columns);
@@ -90,8 +93,9 @@ void ReadPacked(BinaryReader& reader, Value& value) {
 }  // namespace
 
 Catalog MakeCatalog(const Federation& federation, CatalogContent content) {
-  return {federation, std::move(content.manifests), std::move(content.public_rows),
-          std::move(content.size_bounds), std::move(content.public_statistics)};
+  return {content.earlier_policy ? AdaptEarlierPolicy(*content.earlier_policy, federation) : federation,
+          std::move(content.manifests), std::move(content.public_rows), std::move(content.size_bounds),
+          std::move(content.public_statistics)};
 }
 
 CatalogContent CopyCatalogContent(const Catalog& catalog) {

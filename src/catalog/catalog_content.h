@@ -3,10 +3,12 @@
 
 #include <map>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "catalog/earlier_policy.h"
 
 namespace tercet {
 
@@ -15,6 +17,8 @@ struct CatalogContent {
   std::map<std::string, std::vector<SqlRow>> public_rows;
   SizeBounds size_bounds;
   std::map<std::string, PublicTableStatistics> public_statistics;
+  // If set, MakeCatalog uses it instead of the running policy. Only the packed encoding has it.
+  std::optional<EarlierPolicy> earlier_policy;
 };
 
 Catalog MakeCatalog(const Federation& federation, CatalogContent content);

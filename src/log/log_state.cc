@@ -164,7 +164,9 @@ void LogState::ApplyRecord(const LogEntry& entry, BatchRecord record) {
   if (record.size_index >= entry.position.index)
     throw UserError(fmt::format("size_index {} does not precede the batch", record.size_index));
   CheckBatchId(author, record);
-  CheckVersions(record.versions, record.policy_hash);
+  if (record.rerun_of.empty() && !record.earlier_policy_hash.empty())
+    throw UserError("only a rerun may have an earlier_policy_hash");
+  CheckVersions(record.versions, record.GetCompiledPolicyHash());
   CheckOneBindingPerTemplate(record);
   if (policy_changes_.IsReplaced(parties_[0], record.policy_hash, format_) &&
       !CanRerunUnderReplacedPolicy(*this, record.rerun_of, record.policy_hash))

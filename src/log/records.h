@@ -224,6 +224,14 @@ struct BatchRecord {
   int format = kRecordFormat;            // of the record, which selects the rules on changed inputs
   // The rules on arguments and absent owners also apply to deliveries of the same rows (log/repeated_rows.h).
   bool compares_repeated_rows = false;
+  // If not empty, this rerun is compiled under that policy, the original's, while the nodes run
+  // `policy_hash`.
+  std::string earlier_policy_hash;
+
+  // Under which the plan is compiled, and `versions` are valid.
+  const std::string& GetCompiledPolicyHash() const {
+    return earlier_policy_hash.empty() ? policy_hash : earlier_policy_hash;
+  }
 
   // The owners of the stale parts that `query` reads.
   std::set<std::string> ListStaleOwners(const BatchQuery& query) const;

@@ -51,12 +51,12 @@ std::optional<std::string> FindRerunObjection(const LogState& state, const Batch
     if (!HasEqualContent(run, original.queries.at(query)) ||
         SelectInputs(rerun, run) != SelectInputs(original, run))
       return "the query would have other inputs";
-    state.CheckVersions(SelectInputs(rerun, run), rerun.policy_hash);
+    state.CheckVersions(SelectInputs(rerun, run), rerun.GetCompiledPolicyHash());
   } catch (const UserError& error) {
     return error.what();
   }
   // The acceptance of the original settled the approvals under its own policy.
-  if (rerun.policy_hash == original.policy_hash || rerun.unaffected_queries.contains(query))
+  if (rerun.GetCompiledPolicyHash() == original.policy_hash || rerun.unaffected_queries.contains(query))
     return std::nullopt;
   for (const std::string& owner : state.ListOwners(rerun, run)) {
     const Approval* approval = state.GetApprovals().FindApproval(owner, ComputeApprovalHash(run),
@@ -77,6 +77,8 @@ void CheckRerun(const LogState& state, const std::string& author, const BatchRec
   const LoggedBatch& original = entry->second;
   if (author != original.record->recipient || rerun.recipient != author)
     throw UserError(fmt::format("only the recipient of batch {} may run it again", rerun.rerun_of));
+  if (!rerun.earlier_policy_hash.empty() && rerun.earlier_policy_hash != original.record->policy_hash)
+    throw UserError(fmt::format("earlier_policy_hash is not the policy of batch {}", rerun.rerun_of));
   if (original.is_purged) throw UserError(fmt::format("the answers of batch {} were purged", rerun.rerun_of));
   if (rerun.queries.size() != original.outcomes.size() || rerun.rerun_queries.empty() ||
       *rerun.rerun_queries.rbegin() >= rerun.queries.size())

@@ -12,7 +12,12 @@ std::string SerializeBatchSpec(const BatchSpec& spec) {
   nlohmann::json json;
   json["batch_id"] = spec.batch_id;
   json["policy_hash"] = spec.catalog.federation.policy_hash;
-  json["catalog"] = PackCatalogContent(CopyCatalogContent(spec.catalog));
+  CatalogContent content = CopyCatalogContent(spec.catalog);
+  if (!spec.running_policy_hash.empty()) {
+    json["policy_hash"] = spec.running_policy_hash;
+    content.earlier_policy = MakeEarlierPolicy(spec.catalog.federation);
+  }
+  json["catalog"] = PackCatalogContent(content);
   json["options"] = spec.options;
   json["snapshot_ids"] = spec.snapshot_ids;
   for (const auto& [table, snapshot] : spec.snapshots) json["snapshots"][table] = SerializeSnapshot(snapshot);
@@ -28,6 +33,8 @@ BatchSpec ParseBatchSpec(const std::string& bytes, const Federation& federation)
   if (json.at("policy_hash") != federation.policy_hash)
     throw EnvironmentError("the worker has yet to restart with the policy of the batch");
   spec.catalog = MakeCatalog(federation, UnpackCatalogContent(json.at("catalog")));
+  if (spec.catalog.federation.policy_hash != federation.policy_hash)
+    spec.running_policy_hash = federation.policy_hash;
   json.at("batch_id").get_to(spec.batch_id);
   json.at("options").get_to(spec.options);
   spec.snapshot_ids = json.value("snapshot_ids", spec.snapshot_ids);

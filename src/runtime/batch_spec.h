@@ -22,9 +22,11 @@ struct BatchSpec {
   // Of all organizations' pinned snapshots, by table and owner. They identify cached stages across batches.
   // A version number would not: after a recovery of the log, another snapshot can have it.
   std::map<std::string, std::map<std::string, std::string>> snapshot_ids;
+  // The policy that the nodes run, if `catalog` has an earlier one; otherwise empty.
+  std::string running_policy_hash;
 };
 
-// The bytes from which a worker of the same organization restores `spec`. They omit the federation.
+// The bytes from which a worker of the same organization restores `spec`. They omit the running policy.
 std::string SerializeBatchSpec(const BatchSpec& spec);
 BatchSpec ParseBatchSpec(const std::string& bytes, const Federation& federation);
 

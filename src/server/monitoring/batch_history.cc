@@ -125,7 +125,7 @@ std::string BatchHistory::LoadPlanDiagrams(const LoggedBatch& batch) {
         fmt::format("the plan of {} is unavailable: the policy or the program has changed since it ran",
                     batch.record->batch_id));
   }
-  std::string text = DumpJson(BuildPlanDiagrams(context_.federation, *plan));
+  std::string text = DumpJson(BuildPlanDiagrams(*LoadBatchPolicy(context_, *batch.record), *plan));
   StoreValue(GetKey(batch, "plan"), text);
   return text;
 }

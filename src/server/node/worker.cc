@@ -107,10 +107,10 @@ class Worker : public Node {
     };
     runtime_options.compile_batch = [this](const Catalog& catalog, const std::vector<QueryText>& queries,
                                            const CompileOptions& compile_options) {
-      return *plan_cache_.CompilePlan(
-          {{catalog.manifests, catalog.public_rows, catalog.size_bounds, catalog.public_statistics},
-           queries,
-           compile_options});
+      CatalogContent content = CopyCatalogContent(catalog);
+      if (catalog.federation.policy_hash != federation_.policy_hash)
+        content.earlier_policy = MakeEarlierPolicy(catalog.federation);
+      return *plan_cache_.CompilePlan({std::move(content), queries, compile_options});
     };
     return runtime_options;
   }

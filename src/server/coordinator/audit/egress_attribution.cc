@@ -67,7 +67,9 @@ EgressAttribution::EgressAttribution(const CoordinatorContext& context, LedgerMa
       marks_(marks),
       store_(context.state_directory / "egress_labels", context.file_system) {}
 
-EgressAttribution::Purposes EgressAttribution::DescribeLabels(const BatchPlan& plan) const {
+EgressAttribution::Purposes EgressAttribution::DescribeLabels(const BatchRecord& batch,
+                                                              const BatchPlan& plan) const {
+  const std::shared_ptr<const Federation> policy = LoadBatchPolicy(context_, batch);
   Purposes purposes;
   const std::vector<std::vector<std::string>> stage_queries = ListStageQueries(plan);
   for (size_t stage = 0; stage < stage_queries.size(); ++stage) {
@@ -81,8 +83,7 @@ EgressAttribution::Purposes EgressAttribution::DescribeLabels(const BatchPlan& p
       purposes[GetIndexLabel(index)].queries.push_back(query.name);
   }
   for (size_t index = 0; index < plan.hybrid_indexes.size(); ++index) {
-    const auto columns =
-        ListIndexColumns(context_.federation, plan, plan.hybrid_indexes[index], context_.organization);
+    const auto columns = ListIndexColumns(*policy, plan, plan.hybrid_indexes[index], context_.organization);
     purposes[GetIndexLabel(index)].rule = fmt::format("visible_to of {}", fmt::join(columns, ", "));
   }
   return purposes;
@@ -101,7 +102,8 @@ void EgressAttribution::RecordPlan(const LoggedBatch& batch, const BatchPlan& pl
 
 void EgressAttribution::StoreLabels(const LoggedBatch& batch, const BatchPlan& plan) {
   // After an upgrade, the ledger may have rows of two plans, in which one label has different purposes.
-  const Purposes purposes = plan.hash == batch.record->plan_hash ? DescribeLabels(plan) : Purposes();
+  const Purposes purposes =
+      plan.hash == batch.record->plan_hash ? DescribeLabels(*batch.record, plan) : Purposes();
   try {
     store_.WriteValue(batch.storage_key, nlohmann::json(purposes).dump());
   } catch (const EnvironmentError& error) {
@@ -116,7 +118,7 @@ EgressAttribution::Purposes EgressAttribution::LoadPurposes(const std::string& b
   const auto plan = RecompileBatch(context_, *batch->record);
   if (plan == nullptr) return {};
   StoreLabels(*batch, *plan);
-  return DescribeLabels(*plan);
+  return DescribeLabels(*batch->record, *plan);
 }
 
 void EgressAttribution::AttributeRows(std::vector<EgressRow>& rows) {

@@ -32,7 +32,7 @@ class EgressAttribution {
   using Purposes = std::map<std::string, Purpose>;  // by label
 
   void StoreLabels(const LoggedBatch& batch, const BatchPlan& plan);
-  Purposes DescribeLabels(const BatchPlan& plan) const;
+  Purposes DescribeLabels(const BatchRecord& batch, const BatchPlan& plan) const;
   Purposes LoadPurposes(const std::string& batch_id);
 
   const CoordinatorContext& context_;

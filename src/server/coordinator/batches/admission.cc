@@ -69,7 +69,7 @@ void RefuseUnlessApproved(const CoordinatorContext& context, const BatchRecord& 
 void RecordCompilation(const CoordinatorContext& context, const BatchRecord& batch, BatchQuery& query,
                        const std::vector<std::string>& tables, const std::optional<std::string>& refusal) {
   query.tables = tables;
-  query.absent_owners = ListAbsentOwners(context.federation, batch, tables);
+  query.absent_owners = ListAbsentOwners(*LoadBatchPolicy(context, batch), batch, tables);
   query.refusal = refusal;
   if (!refusal && batch.rerun_of.empty()) RefuseUnlessApproved(context, batch, query);
 }
@@ -415,11 +415,12 @@ BatchRequest ResolveOrganizations(const CoordinatorContext& context, BatchReques
 
 // The record of a rerun, without its plan. It lists only the snapshots that are still usable.
 BatchRecord MakeRerunRecord(const CoordinatorContext& context, const LoggedBatch& original,
-                            const std::set<size_t>& queries) {
+                            const std::set<size_t>& queries, const std::string& earlier_policy_hash) {
   BatchRecord rerun = *original.record;
   rerun.rerun_of = rerun.batch_id;
   rerun.rerun_queries = queries;
   rerun.policy_hash = context.federation.policy_hash;
+  rerun.earlier_policy_hash = earlier_policy_hash;
   rerun.hash_seed = SelectHashSeed(context, /*is_rerun=*/true);
   const std::string first_id = fmt::format("{}{}", kRerunIdPrefix, original.log_index);
   rerun.batch_id = first_id;
@@ -429,12 +430,15 @@ BatchRecord MakeRerunRecord(const CoordinatorContext& context, const LoggedBatch
     if (!queries.contains(index))
       rerun.queries[index] = {.name = rerun.queries[index].name, .refusal = "it does not run again"};
   }
+  const std::shared_ptr<const Federation> policy = LoadBatchPolicy(context, rerun);
   context.log.ReadState([&](const LogState& state) {
     for (auto& [table, parts] : rerun.versions) {
       std::erase_if(parts, [&](const auto& part) {
         const LoggedSnapshot& snapshot = state.GetSnapshots().at(part.second);
-        return snapshot.is_dropped || !snapshot.policy_hashes.contains(rerun.policy_hash) ||
-               !IsValidSnapshot(context.federation, snapshot);
+        const bool has_supplier =
+            snapshot.record->public_rows || context.federation.organizations.contains(snapshot.owner);
+        return snapshot.is_dropped || !snapshot.policy_hashes.contains(policy->policy_hash) ||
+               !IsValidSnapshot(*policy, snapshot) || !has_supplier;
       });
     }
   });
@@ -449,6 +453,38 @@ bool RefuseObjectedQueries(const CoordinatorContext& context, BatchRecord& rerun
       rerun.queries[query].refusal = FindRerunObjection(state, rerun, query);
   });
   return ListPlannedQueries(rerun) == planned_queries;
+}
+
+// Refuses the queries of `rerun` that cannot run.
+void PlanRerun(const CoordinatorContext& context, BatchRecord& rerun) {
+  try {
+    RefuseObjectedQueries(context, rerun);
+    for (bool is_final = false; !is_final;)
+      is_final = PlanQueries(context, rerun) && RefuseObjectedQueries(context, rerun);
+  } catch (const UserError& error) {
+    for (const size_t query : ListPlannedQueries(rerun)) rerun.queries[query].refusal = error.what();
+  }
+}
+
+// The running policy may reveal less, so it applies if it affects none of `queries`. Otherwise the policy
+// that accepted them does, unless fewer of them can run under it.
+BatchRecord DecideRerun(const CoordinatorContext& context, const LoggedBatch& original,
+                        const std::set<size_t>& queries) {
+  BatchRecord rerun = MakeRerunRecord(context, original, queries, /*earlier_policy_hash=*/"");
+  rerun.unaffected_queries = ListUnaffectedQueries(context, *original.record, queries);
+  PlanRerun(context, rerun);
+  const size_t query_count = ListPlannedQueries(rerun).size();
+  if (original.record->policy_hash == rerun.policy_hash ||
+      (rerun.unaffected_queries == queries && query_count == queries.size()))
+    return rerun;
+  try {
+    BatchRecord earlier_rerun = MakeRerunRecord(context, original, queries, original.record->policy_hash);
+    PlanRerun(context, earlier_rerun);
+    if (ListPlannedQueries(earlier_rerun).size() >= query_count) return earlier_rerun;
+  } catch (const UserError& error) {
+    spdlog::warn("event=earlier_policy_unusable batch={} cause={:?}", rerun.rerun_of, error.what());
+  }
+  return rerun;
 }
 
 }  // namespace
@@ -472,7 +508,8 @@ std::shared_ptr<const BatchPlan> CompileWithWorkers(const CoordinatorContext& co
 
 void ServeBatchAnnouncements(const CoordinatorContext& context) {
   ServeMethod(context.transport, kAnnounceBatch, [&context](const BatchRecord& batch) {
-    if (batch.policy_hash == context.federation.policy_hash && HasOnlyReviewedTexts(context, batch))
+    if (batch.policy_hash == context.federation.policy_hash && batch.earlier_policy_hash.empty() &&
+        HasOnlyReviewedTexts(context, batch))
       CompileWithWorkers(context, batch);
   });
 }
@@ -488,15 +525,7 @@ void RerunQueries(const CoordinatorContext& context, const LoggedBatch& original
     for (const size_t query : queries) texts.push_back({.sql = original.record->queries.at(query).sql});
     CheckCarryOvers(context, original.record->absent_owners, texts);
   }
-  BatchRecord rerun = MakeRerunRecord(context, original, queries);
-  rerun.unaffected_queries = ListUnaffectedQueries(context, *original.record, queries);
-  try {
-    RefuseObjectedQueries(context, rerun);
-    for (bool is_final = false; !is_final;)
-      is_final = PlanQueries(context, rerun) && RefuseObjectedQueries(context, rerun);
-  } catch (const UserError& error) {
-    for (const size_t query : ListPlannedQueries(rerun)) rerun.queries[query].refusal = error.what();
-  }
+  BatchRecord rerun = DecideRerun(context, original, queries);
   for (const size_t query : queries) {
     std::optional<std::string>& refusal = rerun.queries[query].refusal;
     if (refusal)

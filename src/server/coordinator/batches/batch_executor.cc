@@ -303,6 +303,7 @@ void BatchExecutor::StartBatch(const LoggedBatch& logged_batch) {
   if (context_.FindParty(context_.organization) == 0) FailRefusedQueries(context_, logged_batch, *plan);
   BatchSpec spec{batch.batch_id, MakeCatalog(context_.federation, input.catalog), input.queries,
                  input.options};
+  if (input.catalog.earlier_policy) spec.running_policy_hash = batch.policy_hash;
   context_.log.ReadState([&](const LogState& state) {
     for (const auto& [table, parts] : batch.versions) {
       for (const auto& [owner, version] : parts)
@@ -310,7 +311,7 @@ void BatchExecutor::StartBatch(const LoggedBatch& logged_batch) {
     }
   });
   for (const auto& [table, snapshot_id] : ListOwnSnapshots(context_, batch, ListPlannedQueries(batch))) {
-    spec.snapshots[table] = replicas_.LoadSnapshot(snapshot_id);
+    spec.snapshots[table] = replicas_.LoadSnapshot(snapshot_id, spec.catalog.federation);
     if (spec.snapshots[table].table == table && input.catalog.public_statistics.contains(table)) continue;
     if (nlohmann::json(spec.snapshots[table].manifest) !=
         nlohmann::json(input.catalog.manifests.at(table).at(context_.organization))) {

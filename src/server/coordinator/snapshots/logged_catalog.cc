@@ -5,6 +5,7 @@
 #include "catalog/policy_change.h"
 #include "server/api/request_validation.h"
 #include "server/coordinator/policy/pending_policy.h"
+#include "server/coordinator/policy/policy_lookup.h"
 #include "server/coordinator/policy/policy_service.h"
 #include "server/sql/template_meaning.h"
 
@@ -21,6 +22,32 @@ void ApplyAcceptedFormat(const LogState& state, const BatchRecord& batch, Compil
     if (!query.refusal && (query.feedback_recipients.empty() ? !query.allows_detail : !query.has_few_owners))
       options.earlier_queries.insert(query.name);
   }
+}
+
+CatalogContent LoadPolicyContent(const CoordinatorContext& context, const Federation& policy,
+                                 const SnapshotVersions& versions, uint64_t size_index) {
+  return context.log.ReadState([&](const LogState& state) {
+    CatalogContent content;
+    if (policy.size_disclosure == SizeDisclosure::kApprovedQueries)
+      content.size_bounds = state.GetSizeRecords().SelectBounds(versions, size_index);
+    for (const auto& [table, parts] : versions) {
+      for (const auto& [owner, version] : parts) {
+        const auto snapshot = state.GetSnapshots().find(version);
+        if (snapshot == state.GetSnapshots().end() || !IsValidSnapshot(policy, snapshot->second)) {
+          throw UserError(fmt::format("{} is not a valid snapshot of table {} at {}", version, table, owner));
+        }
+        const SnapshotRecord& record = *snapshot->second.record;
+        if (record.public_rows) {
+          content.public_rows[table] = *record.public_rows;
+        } else if (record.public_segments) {
+          content.public_statistics[table] = record.public_segments->statistics;
+        } else {
+          content.manifests[table][owner] = WidenManifest(record.manifest, policy.tables.at(record.table));
+        }
+      }
+    }
+    return content;
+  });
 }
 
 }  // namespace
@@ -70,30 +97,7 @@ std::optional<LoggedSnapshot> FindLatestSnapshot(const CoordinatorContext& conte
 
 CatalogContent LoadCatalogContent(const CoordinatorContext& context, const SnapshotVersions& versions,
                                   uint64_t size_index) {
-  return context.log.ReadState([&](const LogState& state) {
-    CatalogContent content;
-    if (context.federation.size_disclosure == SizeDisclosure::kApprovedQueries)
-      content.size_bounds = state.GetSizeRecords().SelectBounds(versions, size_index);
-    for (const auto& [table, parts] : versions) {
-      for (const auto& [owner, version] : parts) {
-        const auto snapshot = state.GetSnapshots().find(version);
-        if (snapshot == state.GetSnapshots().end() ||
-            !IsValidSnapshot(context.federation, snapshot->second)) {
-          throw UserError(fmt::format("{} is not a valid snapshot of table {} at {}", version, table, owner));
-        }
-        const SnapshotRecord& record = *snapshot->second.record;
-        if (record.public_rows) {
-          content.public_rows[table] = *record.public_rows;
-        } else if (record.public_segments) {
-          content.public_statistics[table] = record.public_segments->statistics;
-        } else {
-          content.manifests[table][owner] =
-              WidenManifest(record.manifest, context.federation.tables.at(record.table));
-        }
-      }
-    }
-    return content;
-  });
+  return LoadPolicyContent(context, context.federation, versions, size_index);
 }
 
 CatalogContent LoadUserCatalog(const CoordinatorContext& context, const CatalogRequest& request) {
@@ -134,14 +138,25 @@ std::set<std::string> ListAbsentOwners(const Federation& federation, const Batch
   return owners;
 }
 
+std::shared_ptr<const Federation> LoadBatchPolicy(const CoordinatorContext& context,
+                                                  const BatchRecord& batch) {
+  if (batch.earlier_policy_hash.empty()) return {std::shared_ptr<void>(), &context.federation};  // not owning
+  const std::optional<Federation> earlier = FindEarlierPolicy(context, batch.earlier_policy_hash);
+  if (!earlier) throw UserError("no coordinator has the policy that accepted the query");
+  return std::make_shared<const Federation>(
+      AdaptEarlierPolicy(MakeEarlierPolicy(*earlier), context.federation));
+}
+
 CompileInput MakeCompileInput(const CoordinatorContext& context, const BatchRecord& batch) {
-  if (ResolveRecipient(context.federation, batch.recipient) != batch.recipient) {
+  const std::shared_ptr<const Federation> policy = LoadBatchPolicy(context, batch);
+  if (ResolveRecipient(*policy, batch.recipient) != batch.recipient) {
     throw UserError("the batch names no recipient");
   }
-  CompileInput input{.catalog = LoadCatalogContent(context, batch.versions, batch.size_index),
+  CompileInput input{.catalog = LoadPolicyContent(context, *policy, batch.versions, batch.size_index),
                      .options = {.recipient = batch.recipient,
                                  .hash_seed = batch.hash_seed,
                                  .fingerprint_seed = batch.fingerprint_seed}};
+  if (!batch.earlier_policy_hash.empty()) input.catalog.earlier_policy = MakeEarlierPolicy(*policy);
   input.options.absent_owners = batch.absent_owners;
   for (const uint64_t divisor : {batch.sort_divisor, batch.partition_divisor}) {
     if (divisor == 0 || divisor > input.options.partition_rows)
@@ -151,14 +166,13 @@ CompileInput MakeCompileInput(const CoordinatorContext& context, const BatchReco
   input.options.partition_rows /= batch.partition_divisor;
   context.log.ReadState([&](const LogState& state) { ApplyAcceptedFormat(state, batch, input.options); });
   for (const size_t query : ListPlannedQueries(batch)) {
-    if (batch.queries[query].absent_owners !=
-        ListAbsentOwners(context.federation, batch, batch.queries[query].tables))
+    if (batch.queries[query].absent_owners != ListAbsentOwners(*policy, batch, batch.queries[query].tables))
       throw UserError(batch.queries[query].name + " omits other owners than the log lists");
     const std::set<std::string> template_texts = context.log.ReadState([&](const LogState& state) {
       return state.GetApprovals().ListTemplateTexts(batch.queries[query].template_id);
     });
     for (const std::string& sql : template_texts)
-      CheckRescaledArguments(context.federation, sql, batch.queries[query].arguments);
+      CheckRescaledArguments(*policy, sql, batch.queries[query].arguments);
     input.queries.push_back({batch.queries[query].name, batch.queries[query].sql});
     if (!batch.queries[query].allows_detail) input.options.guarded_queries.insert(batch.queries[query].name);
   }

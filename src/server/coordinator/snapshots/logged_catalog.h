@@ -30,6 +30,10 @@ std::vector<size_t> ListPlannedQueries(const BatchRecord& batch);
 // The absent owners of `batch` that own one of `tables`.
 std::set<std::string> ListAbsentOwners(const Federation& federation, const BatchRecord& batch,
                                        const std::vector<std::string>& tables);
+// The policy under which `batch` is compiled. Throws UserError if that is an earlier one which no coordinator
+// has or which cannot run any more, and EnvironmentError as FindEarlierPolicy does.
+std::shared_ptr<const Federation> LoadBatchPolicy(const CoordinatorContext& context,
+                                                  const BatchRecord& batch);
 // Throws UserError if the batch contradicts this organization's policy.
 CompileInput MakeCompileInput(const CoordinatorContext& context, const BatchRecord& batch);
 // The plan that the batch was accepted with. Null if the policy or the program has changed since.

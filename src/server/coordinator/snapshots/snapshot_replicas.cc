@@ -95,7 +95,7 @@ StoredList SnapshotReplicas::RequireSegments(const CoordinatorContext& job_conte
       snapshot.record->table, snapshot.owner));
 }
 
-Snapshot SnapshotReplicas::LoadSnapshot(const std::string& snapshot_id) {
+Snapshot SnapshotReplicas::LoadSnapshot(const std::string& snapshot_id, const Federation& policy) {
   const auto find_snapshot = [&](const LogState& state) {
     std::optional<uint64_t> found = state.FindSnapshotVersion(context_.organization, snapshot_id);
     for (const auto& [version, snapshot] : state.GetSnapshots()) {
@@ -105,7 +105,7 @@ Snapshot SnapshotReplicas::LoadSnapshot(const std::string& snapshot_id) {
     return state.GetSnapshots().at(found.value());
   };
   const LoggedSnapshot logged = context_.log.ReadState(find_snapshot);
-  Snapshot snapshot = LoadList(logged).snapshot;
+  Snapshot snapshot = LoadList(logged, policy).snapshot;
   if (logged.list_id != snapshot_id) {
     snapshot.compaction_id = logged.list_id;
     const std::scoped_lock lock(health_mutex_);
@@ -114,14 +114,13 @@ Snapshot SnapshotReplicas::LoadSnapshot(const std::string& snapshot_id) {
   return snapshot;
 }
 
-StoredList SnapshotReplicas::LoadList(const LoggedSnapshot& snapshot) {
+StoredList SnapshotReplicas::LoadList(const LoggedSnapshot& snapshot, const Federation& policy) {
   StoredList list = snapshot.owner == context_.organization
                         ? lists_.LoadList(snapshot.list_id)
                         : StoredList{ParseSnapshot(snapshot.record->public_segments.value().segment_list)};
   // Only a snapshot that keeps rows is compacted. The lists of earlier releases have no history.
   list.history.keeps_rows |= snapshot.list_id != snapshot.record->snapshot_id;
-  if (const auto table = context_.federation.tables.find(list.snapshot.table);
-      table != context_.federation.tables.end())
+  if (const auto table = policy.tables.find(list.snapshot.table); table != policy.tables.end())
     list.snapshot = WidenSnapshot(std::move(list.snapshot), table->second);
   return list;
 }

@@ -53,9 +53,14 @@ class SnapshotReplicas {
   // UserError if `snapshot` is lost, and EnvironmentError if no reachable node has its segment list.
   StoredList RequireSegments(const CoordinatorContext& job_context, const LoggedSnapshot& snapshot,
                              StorageReservation& reservation);
-  // Both throw EnvironmentError if no reachable node has the segment list.
-  StoredList LoadList(const LoggedSnapshot& snapshot);
-  Snapshot LoadSnapshot(const std::string& snapshot_id);
+  // These throw EnvironmentError if no reachable node has the segment list. The result has the columns of
+  // `policy`, by default the running one.
+  StoredList LoadList(const LoggedSnapshot& snapshot) { return LoadList(snapshot, context_.federation); }
+  StoredList LoadList(const LoggedSnapshot& snapshot, const Federation& policy);
+  Snapshot LoadSnapshot(const std::string& snapshot_id) {
+    return LoadSnapshot(snapshot_id, context_.federation);
+  }
+  Snapshot LoadSnapshot(const std::string& snapshot_id, const Federation& policy);
 
   // Restores missing replicas, and removes the files of dropped and abandoned snapshots.
   void RepairReplicas();

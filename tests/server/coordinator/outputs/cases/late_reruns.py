@@ -1,7 +1,13 @@
 """A rerun after an outage keeps its approvals where that is safe, and blocks no policy for good."""
 
 import recovery
-from rerun_receipts import FETCH_ARGUMENTS, ORGANIZATIONS, commit_without_recipient, submit_overflowing_batch
+from rerun_receipts import (
+    FETCH_ARGUMENTS,
+    ORGANIZATIONS,
+    OWNERS,
+    commit_without_recipient,
+    submit_overflowing_batch,
+)
 from support import (
     ALLOW_ROWS,
     CommandResult,
@@ -47,22 +53,56 @@ def case_rerun_after_row_level_release(federation: Federation) -> None:
     check_rows(fetch_after_long_outage(federation, ALLOW_ROWS), [["40001"]])
 
 
+def check_no_keys_were_sent(federation: Federation) -> None:
+    for owner in OWNERS:
+        result = federation.run_command("audit", "night", "--format=json", organization=owner)
+        check_condition("computing party" in result.stdout, f"the shares of {owner}", result)
+        check_condition("visible_to" not in result.stdout, f"no keys from {owner}", result)
+
+
 def case_rerun_after_wider_visibility(federation: Federation) -> None:
-    """The control: a rerun that could reveal the keys needs an approval under the new policy."""
-    result = fetch_after_long_outage(federation, 'visible_to = { id = ["e"] }\n')
-    check_condition(
-        is_refusal(result, "has not approved the query under the new policy"), "a refusal", result
-    )
+    """The rerun has its answer, and does not reveal the keys that only the new policy permits."""
+    check_rows(fetch_after_long_outage(federation, 'visible_to = { id = ["e"] }\n'), [["40001"]])
+    check_no_keys_were_sent(federation)
+    query_file = federation.write_query("SELECT count(DISTINCT id) FROM t")
+    result = federation.run_command("submit", query_file, "--batch-id=next")
+    check_condition(is_refusal(result, "not approved"), "the refusal of a new batch", result)
+
+
+def fetch_after_replaced_files(federation: Federation, replacements: dict[str, str]) -> CommandResult:
+    """Replaces texts in the federation file and the schema while the recipient is down."""
+    submit_overflowing_batch(federation)
+    commit_without_recipient(federation)
+    for name in ("federation.toml", "schema.sql"):
+        path = federation.state_directory / name
+        text = path.read_text()
+        for old_text, new_text in replacements.items():
+            text = text.replace(old_text, new_text)
+        path.write_text(text)
+    federation.control_nodes("restart", *ORGANIZATIONS)
+    return federation.run_command(*FETCH_ARGUMENTS, organization="e")
 
 
 def case_rerun_after_replaced_files(federation: Federation) -> None:
     """An accepted query is answered, although files with wider visibility are installed before its rerun."""
-    submit_overflowing_batch(federation)
-    commit_without_recipient(federation)
-    path = federation.state_directory / "federation.toml"
-    path.write_text(path.read_text().replace("[tables.u]", 'visible_to = { id = ["e"] }\n[tables.u]'))
-    federation.control_nodes("restart", *ORGANIZATIONS)
-    check_rows(federation.run_command(*FETCH_ARGUMENTS, organization="e"), [["40001"]])
+    replacements = {"[tables.u]": 'visible_to = { id = ["e"] }\n[tables.u]'}
+    check_rows(fetch_after_replaced_files(federation, replacements), [["40001"]])
+    check_no_keys_were_sent(federation)
+
+
+def case_rerun_after_removed_inputs(federation: Federation) -> None:
+    """So is one whose table has lost an owner, and whose snapshots the new schema does not admit."""
+    replacements = {
+        'owners = ["b", "c", "d"]': 'owners = ["b", "c"]',
+        "id BIGINT NOT NULL, amount INTEGER": "id VARCHAR NOT NULL, amount INTEGER, note VARCHAR",
+    }
+    check_rows(fetch_after_replaced_files(federation, replacements), [["40001"]])
+
+
+def case_rerun_after_removed_table(federation: Federation) -> None:
+    """And one whose table the new policy lacks."""
+    replacements = {"[tables.t]": "[tables.v]", "TABLE t ": "TABLE v "}
+    check_rows(fetch_after_replaced_files(federation, replacements), [["40001"]])
 
 
 def case_rerun_without_departed_owner(federation: Federation) -> None:
