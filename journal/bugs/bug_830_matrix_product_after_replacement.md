@@ -1,11 +1,17 @@
-# Bug 830 (open): an accepted matrix product fails after the replacement of the party that sees its key
+# Bug 830: an accepted matrix product failed after the replacement of the party that sees its key
 
 **Found by** a review of the tests of bug 593, by a model.
 
-**Symptom.** `visible_to` names only one computing party, and a self-join with more than 8,192 combinations of owners and domain values is accepted as a matrix product. If the standby party replaces that party, the query fails with "needs more than the limit of 8192 blocks". The batch's other queries have their answers.
+**Symptom.** `visible_to` names only one computing party, and a self-join with more than 8,192 combinations of owners and domain values is accepted as a matrix product. If the standby party replaces that party, the query fails with "needs more than the limit of 8192 blocks".
 
-**Cause.** A matrix product needs a computing party that sees the key. The new plan must form the pairs, and the compiler's limit on blocks, unlike the policy's limits (bug 737), still applies.
+**Cause.** Only a computing party could route the tiles of a matrix product, so the new plan had to form the pairs.
 
-**Attempt.** The plan search finds no alternative, also with the default limits. Where it does find one for a similar query, the plan grows from 17 MB to 435 GB. A fix needs a matrix product on an index whose builder is no computing party; none was built.
+**Failed attempt.** The plan search finds no alternative. Where it does find one for a similar query, the plan grows from 17 MB to 435 GB.
 
-**Tests.** `replanned_batch.matrix_product_keeps_its_answer`, an expected failure.
+**Fix.** The replaced party still builds the hybrid index, and now also shares the two permutations of the tiles (`MakeTileSupplier`). They follow from the keys that it has anyway. Plans without a replacement are unchanged.
+
+**Cost.** The query waits for the replaced party, as does every query whose index only that party may build. [Bug 908](bug_908_matrix_product_without_replaced_party.md) remains.
+
+**Changed tests.** The setup in `replanned_batch` polls for the other query's answer, since `fetch --wait` waits for the whole batch. `refused_query_fails_alone` gets its refusal from bug 908.
+
+**Tests.** `replanned_batch.matrix_product_keeps_its_answer`, `matrix_product_across_owners` and `MatrixAggregateTest.ReplacedPartySuppliesTheRouting`.

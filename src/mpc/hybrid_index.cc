@@ -84,4 +84,19 @@ ClearIndex ComputeClearIndex(std::vector<std::vector<ClearColumn>> parts) {
   return index;
 }
 
+TileRouting RouteIndexTiles(const ClearIndex& index, const std::vector<size_t>& first_rows,
+                            const TileLayout& layout) {
+  std::vector<uint32_t> groups(index.sort.row_count);
+  uint32_t group = 0;
+  for (size_t row = 0; row < groups.size(); ++row) {
+    groups[index.sort.limbs[row]] = group;
+    if (index.is_group_end.limbs[row] != 0) ++group;
+  }
+  std::vector<uint32_t> selected_groups;
+  for (size_t part = 0; part < first_rows.size(); ++part)
+    std::ranges::copy(std::span(groups).subspan(first_rows[part], layout.row_counts.at(part)),
+                      std::back_inserter(selected_groups));
+  return RouteTiles(selected_groups, layout);
+}
+
 }  // namespace tercet

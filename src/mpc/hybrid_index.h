@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "mpc/clear_column.h"
+#include "mpc/vectors/tile_routing.h"
 
 namespace tercet {
 
@@ -20,5 +21,9 @@ struct ClearIndex {
 // the same bit width in all parts. Keys compare as unsigned integers, the first column being the most
 // significant. Thread-safe.
 ClearIndex ComputeClearIndex(std::vector<std::vector<ClearColumn>> parts);
+
+// RouteTiles for the groups of `index`. Part i of `layout` starts at its row first_rows[i].
+TileRouting RouteIndexTiles(const ClearIndex& index, const std::vector<size_t>& first_rows,
+                            const TileLayout& layout);
 
 }  // namespace tercet

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "mpc/program.h"
+#include "mpc/vectors/tile_routing.h"
 #include "plan/plan.h"
 #include "plan/value_bounds.h"
 
@@ -88,16 +89,21 @@ struct HybridIndex {
 // parts. Rows that agree on all key columns form a group.
 struct IndexInput {
   enum class Kind {
-    kSort,        // the permutation that sorts the rows stably by key
-    kIsGroupEnd,  // in sorted order, one plane: the row is the last of its group
-    kCompaction,  // the permutation that moves the group ends first, keeping the order of both classes
-    kKey,         // in the rows of one part: parts[part].key_columns[column], as Boolean shares
+    kSort,            // the permutation that sorts the rows stably by key
+    kIsGroupEnd,      // in sorted order, one plane: the row is the last of its group
+    kCompaction,      // the permutation that moves the group ends first, keeping the order of both classes
+    kKey,             // in the rows of one part: parts[part].key_columns[column], as Boolean shares
+    kSlotRouting,     // the permutation that moves each row to its TileRouting::slot_destinations
+    kProductRouting,  // likewise for TileRouting::product_destinations
   };
 
   size_t index = 0;  // in BatchPlan::hybrid_indexes
   Kind kind = Kind::kSort;
   size_t part = 0;
   size_t column = 0;
+  // Of a routing: the tiles, and the offset of each of their parts in the concatenated rows.
+  TileLayout tile_layout;
+  std::vector<size_t> first_rows;
 };
 
 // The grouping of rows of one owner by columns that this owner supplies, and therefore knows.

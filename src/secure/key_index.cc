@@ -45,12 +45,14 @@ void AssignKeyColumns(SecretTable& table) {
 }  // namespace
 
 KeyIndex::KeyIndex(ProgramBuilder& builder, const std::vector<Block>& keys, const Grouping& grouping,
-                   std::string name, uint64_t keys_per_hash, std::optional<ValueId> series_numbers)
+                   std::string name, uint64_t keys_per_hash, std::optional<ValueId> series_numbers,
+                   TileSupplier tile_supplier)
     : builder_(&builder),
       grouping_(grouping),
       name_(std::move(name)),
       keys_per_hash_(keys_per_hash),
       series_numbers_(series_numbers),
+      tile_supplier_(std::move(tile_supplier)),
       spaces_(keys) {
   spaces_.push_back(MapRows(builder, keys, grouping_.GetShape(), [&](const std::vector<ValueId>& values) {
     return grouping_.TakeLast(grouping_.Sort(ConcatenateRows(builder, values)));
@@ -100,6 +102,17 @@ const KeyTransfer& KeyIndex::GetTransfer(const std::set<size_t>& sources,
 bool KeyIndex::IsKnownWithDistinctKeys() const {
   return grouping_.GetScope() == RowScope::kPartition && grouping_.GetMaxGroupSize() <= GetGroupSpace() &&
          builder_->FindKnowingParty(grouping_.Unsort(grouping_.GetGroupEnds()));
+}
+
+TilePermutations KeyIndex::RequestTilePermutations(std::vector<size_t> parts,
+                                                   const TileLayout& layout) const {
+  if (parent_) {
+    for (size_t& part : parts) part = parent_parts_.at(part);
+    return parent_->RequestTilePermutations(std::move(parts), layout);
+  }
+  std::vector<size_t> first_rows(parts.size());
+  std::ranges::transform(parts, first_rows.begin(), [&](size_t part) { return GetFirstRow(part); });
+  return tile_supplier_(first_rows, layout);
 }
 
 // The permutation derives from row numbers, which the knowing party moves in cleartext.

@@ -15,6 +15,7 @@
 // of key_transfer.h. Parts are hash-partitioned alike, and each partition is aligned separately.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -22,9 +23,20 @@
 #include <string>
 #include <vector>
 
+#include "mpc/vectors/tile_routing.h"
 #include "secure/key_transfer.h"
 
 namespace tercet {
+
+// The shared permutations of a TileRouting.
+struct TilePermutations {
+  ValueId slots = 0;
+  ValueId products = 0;
+};
+// Has the builder of a hybrid index, which is no computing party, supply them for the parts that start at
+// `first_rows`.
+using TileSupplier =
+    std::function<TilePermutations(const std::vector<size_t>& first_rows, const TileLayout& layout)>;
 
 // Emits operations into `builder`, which must outlive it. Not thread-safe. The parts are the spaces 0, 1,
 // ..., and the group order is GetGroupSpace(). Operators do not depend on whether the grouping is hybrid or
@@ -35,8 +47,8 @@ class KeyIndex : public std::enable_shared_from_this<KeyIndex> {
   // `keys` has one block per part, with equal partition counts. Key column i has the ColumnId i. Up to
   // `keys_per_hash` keys of a part have the same input to the hash that selects their partition.
   KeyIndex(ProgramBuilder& builder, const std::vector<Block>& keys, const Grouping& grouping,
-           std::string name, uint64_t keys_per_hash = 1,
-           std::optional<ValueId> series_numbers = std::nullopt);
+           std::string name, uint64_t keys_per_hash = 1, std::optional<ValueId> series_numbers = std::nullopt,
+           TileSupplier tile_supplier = nullptr);
 
   const Grouping& GetGrouping() const { return grouping_; }
   const std::string& GetName() const { return name_; }
@@ -47,6 +59,10 @@ class KeyIndex : public std::enable_shared_from_this<KeyIndex> {
   Shape GetShape(size_t space) const { return spaces_.at(space).shape; }
   // Whether a computing party knows which rows have equal keys, and each part has distinct keys.
   bool IsKnownWithDistinctKeys() const;
+  // Whether this index, or the one of which SelectParts made it, has a TileSupplier.
+  bool HasTileSupplier() const { return parent_ ? parent_->HasTileSupplier() : tile_supplier_ != nullptr; }
+  // Requires HasTileSupplier. `layout` has the row counts of `parts`.
+  TilePermutations RequestTilePermutations(std::vector<size_t> parts, const TileLayout& layout) const;
   // The offset of `part` in the concatenation of all parts.
   size_t GetFirstRow(size_t part) const;
   const Block& GetKeys(size_t space) const { return spaces_.at(space); }
@@ -100,6 +116,7 @@ class KeyIndex : public std::enable_shared_from_this<KeyIndex> {
   std::string name_;
   uint64_t keys_per_hash_;
   std::optional<ValueId> series_numbers_;
+  TileSupplier tile_supplier_;
   bool has_sorted_parts_ = true;
   std::vector<Block> spaces_;  // the keys in each space
   std::shared_ptr<const KeyIndex> parent_;

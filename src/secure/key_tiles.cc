@@ -3,10 +3,10 @@
 #include "secure/vectors.h"
 
 namespace tercet {
+namespace {
 
-KeyTiles::KeyTiles(ProgramBuilder& builder, const KeyIndex& index, const std::vector<size_t>& parts,
-                   const TileLayout& layout)
-    : builder_(builder), layout_(layout) {
+TilePermutations RouteKnownTiles(ProgramBuilder& builder, const KeyIndex& index,
+                                 const std::vector<size_t>& parts, const TileLayout& layout) {
   const ValueId groups = index.GetGrouping().NumberGroups(0);
   std::vector<RowSegment> segments;
   segments.reserve(parts.size());
@@ -17,13 +17,22 @@ KeyTiles::KeyTiles(ProgramBuilder& builder, const KeyIndex& index, const std::ve
     return builder.AddPlacement(
         builder.AddArithmetic(SliceRows(builder, destinations, start, row_count), false));
   };
-  slot_permutation_ = build_permutation(0, layout.CountSlots());
-  product_permutation_ = build_permutation(layout.CountSlots(), layout.CountProductRows());
+  return {build_permutation(0, layout.CountSlots()),
+          build_permutation(layout.CountSlots(), layout.CountProductRows())};
 }
+
+}  // namespace
+
+KeyTiles::KeyTiles(ProgramBuilder& builder, const KeyIndex& index, const std::vector<size_t>& parts,
+                   const TileLayout& layout)
+    : builder_(builder),
+      layout_(layout),
+      permutations_(index.HasTileSupplier() ? index.RequestTilePermutations(parts, layout)
+                                            : RouteKnownTiles(builder, index, parts, layout)) {}
 
 ValueId KeyTiles::MoveToSlots(ValueId factor) const {
   return ConvertToArithmetic(
-      builder_, builder_.AddPermute(slot_permutation_, PadRows(builder_, factor, layout_.CountSlots())));
+      builder_, builder_.AddPermute(permutations_.slots, PadRows(builder_, factor, layout_.CountSlots())));
 }
 
 ValueId KeyTiles::SumProducts(const TileProducts& products) const {
@@ -34,7 +43,7 @@ ValueId KeyTiles::SumProducts(const TileProducts& products) const {
                                                              layout_.tile_height, layout_.GetBandWidth()));
   }
   const ValueId padded = PadRows(builder_, builder_.AddLinear(bands), layout_.CountProductRows());
-  return SumRuns(builder_, builder_.AddPermute(product_permutation_, padded), layout_.ListPairCapacities());
+  return SumRuns(builder_, builder_.AddPermute(permutations_.products, padded), layout_.ListPairCapacities());
 }
 
 }  // namespace tercet

@@ -36,8 +36,7 @@ class KeyTiles {
 
   ProgramBuilder& builder_;
   TileLayout layout_;
-  ValueId slot_permutation_ = 0;
-  ValueId product_permutation_ = 0;
+  TilePermutations permutations_;
 };
 
 }  // namespace tercet

@@ -79,13 +79,10 @@ bool HasMatrixProduct(const BatchPlan& plan) {
   return testing::Value(plan.queries.front().steps, testing::Contains(testing::HasSubstr("matrix product")));
 }
 
-class MatrixAggregateTest : public testing::TestWithParam<MatrixCase> {};
-
-TEST_P(MatrixAggregateTest, AnswerEqualsReference) {
-  const MatrixCase& test = GetParam();
+void CheckAnswer(const MatrixCase& test, const Catalog& catalog) {
   BankData& data = GetBankData(test.bank_count);
   const BatchPlan plan = CompileBatch(
-      data.GetCatalog(/*is_hybrid=*/true), {{test.name, test.sql}},
+      catalog, {{test.name, test.sql}},
       {.recipient = "c", .partition_rows = 100UL * test.bank_count, .forced_method = "matrix_aggregate"});
   const QueryPlan& query = plan.queries.front();
   ASSERT_EQ(query.refusal, std::nullopt);
@@ -94,6 +91,21 @@ TEST_P(MatrixAggregateTest, AnswerEqualsReference) {
   const Answer answer = DecodeAnswer(query.columns, run.outputs.at(query.output));
   ASSERT_EQ(answer.error, std::nullopt);
   EXPECT_TRUE(CompareRows(answer.rows, data.QueryReference(test.sql), /*is_ordered=*/false));
+}
+
+class MatrixAggregateTest : public testing::TestWithParam<MatrixCase> {};
+
+TEST_P(MatrixAggregateTest, AnswerEqualsReference) {
+  CheckAnswer(GetParam(), GetBankData(GetParam().bank_count).GetCatalog(/*is_hybrid=*/true));
+}
+
+TEST_P(MatrixAggregateTest, ReplacedPartySuppliesTheRouting) {
+  Catalog catalog = GetBankData(GetParam().bank_count).GetCatalog(/*is_hybrid=*/true);
+  Federation& federation = catalog.federation;
+  federation.organizations["standby"].name = "standby";
+  federation.replacement = {.replaced_party = "c", .successor = "standby"};
+  federation.computing_parties = federation.replacement->ApplyTo(federation.computing_parties);
+  CheckAnswer(GetParam(), catalog);
 }
 
 INSTANTIATE_TEST_SUITE_P(Queries, MatrixAggregateTest, testing::ValuesIn(kCases),

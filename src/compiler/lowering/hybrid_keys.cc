@@ -42,4 +42,22 @@ void UseHybridKeys(InputRegistry& registry, const Federation& federation, const 
   }
 }
 
+TileSupplier MakeTileSupplier(InputRegistry& registry, const Federation& federation,
+                              const Grouping& grouping) {
+  const std::optional<size_t> index = registry.FindHybridIndex(grouping.GetGroupEnds());
+  if (!index || !federation.replacement ||
+      registry.GetPlan().hybrid_indexes[*index].organization != federation.replacement->replaced_party)
+    return nullptr;
+  return [&registry, index = *index, partition_count = grouping.GetShape().partition_count](
+             const std::vector<size_t>& first_rows, const TileLayout& layout) {
+    const auto add_routing = [&](IndexInput::Kind kind, size_t row_count) {
+      return registry.AddIndexValue(
+          {.index = index, .kind = kind, .tile_layout = layout, .first_rows = first_rows},
+          {partition_count, row_count});
+    };
+    return TilePermutations{add_routing(IndexInput::Kind::kSlotRouting, layout.CountSlots()),
+                            add_routing(IndexInput::Kind::kProductRouting, layout.CountProductRows())};
+  };
+}
+
 }  // namespace tercet

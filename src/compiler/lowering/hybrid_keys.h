@@ -12,4 +12,9 @@ namespace tercet {
 void UseHybridKeys(InputRegistry& registry, const Federation& federation, const Grouping& grouping,
                    std::vector<Block>& parts);
 
+// Null unless `grouping` is a hybrid index that the replaced party builds. A matrix product that was accepted
+// while it was a computing party may have no other plan. `registry` must outlive the result.
+TileSupplier MakeTileSupplier(InputRegistry& registry, const Federation& federation,
+                              const Grouping& grouping);
+
 }  // namespace tercet

@@ -222,7 +222,8 @@ const LocalTables::BuiltIndex& LocalTables::GetIndex(const PlannedIndex& planned
   UseHybridKeys(registry_, federation, grouping, parts);
   const BuiltIndex& built = built_indexes_[&planned] = {
       std::make_shared<const KeyIndex>(context_.GetBuilder(), parts, grouping, name,
-                                       partitioning.prefix.max_keys_per_value, series_numbers),
+                                       partitioning.prefix.max_keys_per_value, series_numbers,
+                                       MakeTileSupplier(registry_, federation, grouping)),
       keys.layouts, partitioning};
   context_.CloseOperator(CountRows(keys.parts));
   return built;

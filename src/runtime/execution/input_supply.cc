@@ -120,6 +120,13 @@ ClearColumn SelectIndexColumn(const ClearIndex& index, const IndexInput& input, 
   if (input.kind == IndexInput::Kind::kKey) return index.keys.at(input.part).at(input.column);
   if (input.kind == IndexInput::Kind::kSort) return index.sort;
   if (input.kind == IndexInput::Kind::kCompaction) return index.compaction;
+  if (input.kind != IndexInput::Kind::kIsGroupEnd) {
+    const TileRouting routing = RouteIndexTiles(index, input.first_rows, input.tile_layout);
+    const Permutation sources =
+        InvertPermutation(input.kind == IndexInput::Kind::kSlotRouting ? routing.slot_destinations
+                                                                       : routing.product_destinations);
+    return {sources.size(), GetIndexBitWidth(sources.size()), {sources.begin(), sources.end()}};
+  }
   ClearColumn column = ClearColumn::MakeZeros(index.is_group_end.row_count, bit_width);
   for (size_t row = 0; row < column.row_count; ++row) {
     column.limbs[row * column.GetLimbCount()] = index.is_group_end.limbs[row];

@@ -22,8 +22,8 @@ struct FactorProduct {
 // `builder` must outlive the object.
 class BlockPairSums {
  public:
-  // The blocks of `inputs` lie in at least two parts of an index for which IsKnownWithDistinctKeys holds.
-  // `groups` has the pairs of each group, and neither it nor a group is empty.
+  // The blocks of `inputs` lie in at least two parts of an index for which IsKnownWithDistinctKeys or
+  // HasTileSupplier holds. `groups` has the pairs of each group, and neither it nor a group is empty.
   BlockPairSums(ProgramBuilder& builder, const std::array<SecretTable, 2>& inputs,
                 std::vector<std::vector<BlockPair>> groups);
 

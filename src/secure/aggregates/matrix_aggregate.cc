@@ -259,7 +259,8 @@ std::function<SecretTable()> ChooseMatrixAggregate(SecureContext& context, const
   const PlanPtr& join = node->inputs.front();
   if (join->GetIf<Join>()->type != JoinType::kInner || !LiesInSeveralParts(left) ||
       !LiesInSeveralParts(right) || !std::ranges::all_of(GetExpressions(node->op), CanRelocate) ||
-      !CanRelocate(join->GetIf<Join>()->condition) || !left.index->IsKnownWithDistinctKeys())
+      !CanRelocate(join->GetIf<Join>()->condition) ||
+      (!left.index->IsKnownWithDistinctKeys() && !left.index->HasTileSupplier()))
     return nullptr;
   const JoinOptions options{.uses = uses};
   const JoinRequest request(context, join, left, right, 0, options);

@@ -104,8 +104,12 @@ ValueId InputRegistry::AddErrorWord(const ErrorInput& input) {
 
 ValueId InputRegistry::AddIndexValue(const IndexInput& input, Shape shape) {
   const bool is_bit = input.kind == IndexInput::Kind::kIsGroupEnd;
-  return AddInput(fmt::format("index value {} {}", input.index, static_cast<int>(input.kind)), input,
-                  is_bit ? ShareKind::kBoolean : ShareKind::kPermutation, shape, is_bit ? 1 : 0);
+  std::string description = fmt::format("index value {} {}", input.index, static_cast<int>(input.kind));
+  // The row counts determine the rest of a TileLayout.
+  if (!input.first_rows.empty())
+    description += fmt::format(" {} {}", input.first_rows, input.tile_layout.row_counts);
+  return AddInput(description, input, is_bit ? ShareKind::kBoolean : ShareKind::kPermutation, shape,
+                  is_bit ? 1 : 0);
 }
 
 ValueId InputRegistry::AddIndexKey(const IndexInput& input, ValueId original) {

@@ -57,7 +57,13 @@ ClearColumn BatchInputs::GetInput(size_t input_id, size_t partition, size_t bit_
     const ClearIndex& index = indexes_.at(input->index).at(partition);
     if (input->kind == IndexInput::Kind::kKey) return index.keys.at(input->part).at(input->column);
     if (input->kind == IndexInput::Kind::kSort) return index.sort;
-    return input->kind == IndexInput::Kind::kIsGroupEnd ? index.is_group_end : index.compaction;
+    if (input->kind == IndexInput::Kind::kIsGroupEnd) return index.is_group_end;
+    if (input->kind == IndexInput::Kind::kCompaction) return index.compaction;
+    const TileRouting routing = RouteIndexTiles(index, input->first_rows, input->tile_layout);
+    const Permutation sources =
+        InvertPermutation(input->kind == IndexInput::Kind::kSlotRouting ? routing.slot_destinations
+                                                                        : routing.product_destinations);
+    return {sources.size(), GetIndexBitWidth(sources.size()), {sources.begin(), sources.end()}};
   }
   return layouts_.at(GetInputLayout(source)).at(partition).GetInput(input_id, bit_width);
 }

@@ -1,19 +1,22 @@
 """The replacement of a computing party gives the unfinished batches new plans."""
 
+import json
 import re
 
+import duckdb
+
 from operations import accept_policy
-from support import Federation, check_condition, check_rows, check_success, is_refusal
+from support import Federation, check_condition, check_rows, check_success, is_refusal, wait_until
 
 SCHEMA = "CREATE TABLE t (k INTEGER, amount INTEGER);"
 TABLES = '[tables.t]\nowners = ["b", "c"]\nkeys = [["k"]]\n'
 STANDBY_KEYS = 'standby_party = "d"\nreplacement_timeout_seconds = 10\n'
 
 
-def lose_party_after_submission(federation: Federation, *query_files: str) -> None:
+def lose_party_after_submission(federation: Federation, *arguments: str) -> None:
     """While the standby party has no worker either, it does not replace c, however long `submit` takes."""
     federation.control_nodes("pause", "d/worker1", "c/worker1")
-    check_success(federation.run_command("submit", "--batch-id=night", *query_files), "`submit`")
+    check_success(federation.run_command("submit", "--batch-id=night", *arguments), "`submit`")
     federation.control_nodes("kill", "c")
     federation.control_nodes("resume", "d/worker1")
 
@@ -46,7 +49,14 @@ def case_costlier_plan_keeps_its_answer(federation: Federation) -> None:
     check_condition(is_refusal(result, "max_bytes"), "the refusal of a new query", result)
 
 
-def replace_party_under_matrix_product(federation: Federation) -> None:
+def start_with_standby(federation: Federation, schema: str, tables: str, organizations: str) -> None:
+    path = federation.directory / federation.write_policy(schema, tables, organizations)
+    path.write_text(STANDBY_KEYS + path.read_text())
+    options = f"--federation {path.name} --workers 1 --threads 2 --memory-mib 1024".split()
+    check_success(federation.run_command("dev", "up", *options), "`dev up`")
+
+
+def replace_party_under_matrix_product(federation: Federation, *, omits_party: bool = False) -> None:
     """The batch `night` has a matrix product, which needs a party that sees the key, and a small query."""
     schema = "CREATE TABLE t (bank INTEGER NOT NULL, k INTEGER NOT NULL, sector INTEGER NOT NULL);"
     tables = (
@@ -54,10 +64,10 @@ def replace_party_under_matrix_product(federation: Federation) -> None:
         'owner_column = { name = "bank", values = { a = 1, b = 2 } }\n'
         f"domains.sector = {list(range(128))}\n"
     )
-    path = federation.directory / federation.write_policy(schema, tables, "abcd")
-    path.write_text(STANDBY_KEYS + path.read_text())
-    options = f"--federation {path.name} --workers 1 --threads 2 --memory-mib 1024".split()
-    check_success(federation.run_command("dev", "up", *options), "`dev up`")
+    if omits_party:
+        schema += "CREATE TABLE u (amount INTEGER);"
+        tables += '[tables.u]\nowners = ["a", "c"]\n'
+    start_with_standby(federation, schema, tables, "abcd")
     for bank, owner in enumerate("ab", 1):
         select = f"SELECT {bank} AS bank, range % 50 AS k, range % 100 AS sector FROM range(300)"
         federation.load_table(owner, "t", select, "--min-row-bound", 200_000)
@@ -69,21 +79,67 @@ def replace_party_under_matrix_product(federation: Federation) -> None:
     small = federation.write_file("small.sql", "SELECT sum(sector) FROM t")
     for query_file in (matrix, small):
         federation.approve_query(query_file, "ab")
-    lose_party_after_submission(federation, matrix, small)
-    result = federation.run_command("fetch", "night", "small", "--wait", "--format=csv", "--timeout=100")
-    check_rows(result, [["29700"]])
+    lose_party_after_submission(federation, matrix, small, *(["--without=c"] if omits_party else []))
+    # `fetch --wait` would wait for the whole batch.
+    fetch_arguments = ("fetch", "night", "small", "--format=csv", "--timeout=100")
+    wait_until(lambda: federation.run_command(*fetch_arguments).exit_code == 0, 300)
+    check_rows(federation.run_command(*fetch_arguments), [["29700"]])
 
 
 def case_refused_query_fails_alone(federation: Federation) -> None:
     """A query that has no plan for the new parties fails, and the other query has its answer."""
-    replace_party_under_matrix_product(federation)
+    replace_party_under_matrix_product(federation, omits_party=True)
     result = federation.run_command("fetch", "night", "matrix", "--wait", "--format=csv")
     check_condition(is_refusal(result, "8192 blocks") and not result.stdout, "the new plan's refusal", result)
 
 
-def case_matrix_product_keeps_its_answer(federation: Federation) -> None:
-    """An outage fails no accepted query."""
-    replace_party_under_matrix_product(federation)
+def case_matrix_product_without_replaced_party(federation: Federation) -> None:
+    """A batch that omits the data of the replaced party keeps its answer too."""
+    replace_party_under_matrix_product(federation, omits_party=True)
     federation.control_nodes("restart", "c")
     result = federation.run_command("fetch", "night", "matrix", "--wait", "--format=csv")
     check_rows(result, [["1", "1", "0", "0", "9"]])
+
+
+def case_matrix_product_keeps_its_answer(federation: Federation) -> None:
+    """An outage fails no accepted query: it waits for the only organization that may build its index."""
+    replace_party_under_matrix_product(federation)
+    federation.control_nodes("restart", "c")
+    result = federation.run_command("fetch", "night", "matrix", "--wait", "--format=csv", timeout_seconds=300)
+    check_rows(result, [["1", "1", "0", "0", "9"]])
+
+
+def case_matrix_product_across_owners(federation: Federation) -> None:
+    """The replaced party routes the tiles of four owners, in two orders."""
+    owners = ("a", "b", "d", "e")
+    schema = "CREATE TABLE t (bank INTEGER NOT NULL, k INTEGER NOT NULL, sector INTEGER NOT NULL);"
+    tables = (
+        f'[tables.t]\nowners = {json.dumps(owners)}\nkeys = [["k"]]\nvisible_to.k = ["c"]\n'
+        'owner_column = { name = "bank", values = { a = 1, b = 2, d = 3, e = 4 } }\n'
+        f"domains.sector = {list(range(48))}\n"
+    )
+    start_with_standby(federation, schema, tables, "abcde")
+    database = duckdb.connect()
+    database.execute(schema)
+    for bank, owner in enumerate(owners, 1):
+        select = (
+            f"SELECT {bank} AS bank, range * {bank} % 97 AS k, range % 31 AS sector FROM range({99 * bank})"
+        )
+        federation.load_table(owner, "t", select, "--min-row-bound", 200_000)
+        database.execute(f"INSERT INTO t {select}")
+    queries = {
+        name: "SELECT x.bank, y.bank, x.sector, y.sector, count(*) FROM t x JOIN t y USING (k) "
+        f"WHERE {condition} GROUP BY ALL ORDER BY ALL"
+        for name, condition in (("all", "true"), ("some", "x.bank > y.bank"))
+    }
+    query_files = [federation.write_file(f"{name}.sql", sql) for name, sql in queries.items()]
+    for query_file in query_files:
+        federation.approve_query(query_file, owners)
+    lose_party_after_submission(federation, *query_files)
+    result = federation.run_command("approve", query_files[0], "--timeout=100", organization="b")
+    check_success(result, "`approve` after the replacement")
+    federation.control_nodes("restart", "c")
+    for name, sql in queries.items():
+        expected_rows = [list(map(str, row)) for row in database.execute(sql).fetchall()]
+        result = federation.run_command("fetch", "night", name, "--wait", "--format=csv", timeout_seconds=300)
+        check_rows(result, expected_rows)
