@@ -377,7 +377,7 @@ std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context,
       if (const auto query_template = report.refusal ? std::nullopt : ParseTemplate(query.sql))
         AddArgumentDisclosures(catalog, *query_template, options, context.stop_token, report.disclosures);
       AddApproval(context, database, query, request, plan.queries[index], history, report, record);
-      report.is_approved |= !request.is_dry_run && report.is_required;
+      report.is_approved |= !request.is_dry_run && report.is_required && !report.refusal;
     } catch (const UserError& error) {
       report.refusal = error.what();
     }
