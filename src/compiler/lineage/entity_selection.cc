@@ -13,8 +13,8 @@ namespace tercet {
 namespace {
 
 // Whether `selectivity` in a column of `type` that no key declares can select an ID, or the time of one
-// customer's bulk order. A narrow range or a remainder of a fraction, such as a rate or an amount, is an
-// ordinary filter.
+// customer's bulk order. A fraction, such as a rate or an amount, has kListedValues unless
+// fraction_selection.h lists its tests.
 bool CanSelectIdentifier(const SqlType& type, Selectivity selectivity) {
   if (type.kind == TypeKind::kDate) return false;
   if (type.kind == TypeKind::kTimestamp) return selectivity >= Selectivity::kFewValues;
@@ -165,6 +165,10 @@ bool CanSelectEntity(const SizeStatistic& statistic, const PlanPtr& query_root, 
   selected.publicly_selected.merge(selected.indirectly_matched);
   for (const ColumnReference& column : selected.publicly_selected)
     selected.selectivities.emplace(column, Selectivity::kUnknown);
+  for (const ColumnReference& column : selected.narrowed_numbers) {
+    const SqlType& type = federation.tables.at(column.table).columns[column.column].type;
+    if (!IsExactType(type) || type.scale > 0) selected.selectivities[column] = Selectivity::kListedValues;
+  }
   const bool has_join = std::ranges::any_of(
       ListNodes(statistic.relation), [](const PlanPtr& node) { return node->GetIf<Join>() != nullptr; });
   return std::ranges::any_of(selected.selectivities, [&](const auto& entry) {

@@ -6,6 +6,7 @@
 
 #include "common/ascii.h"
 #include "compiler/lineage/column_cardinality.h"
+#include "compiler/lineage/fraction_selection.h"
 #include "compiler/lineage/literals.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
@@ -21,11 +22,13 @@ constexpr double kMaxPrefixLength = 4;
 struct Origin {
   ColumnId scan_id = 0;
   ColumnReference column;
+  SqlType type;
   bool is_private = false;
   bool is_time = false;
   bool is_time_of_day_read = false;  // of a TIMESTAMP, other than by a comparison with a constant
   bool has_many_values = false;
   ValueSelection tests;
+  FractionSelection fraction_tests;
   std::vector<ExpressionPtr> residues;
   double residue_count = 1;  // the combinations of the results of `residues`
   ColumnSet equal_origins;
@@ -34,6 +37,7 @@ struct Origin {
 // How a value depends on an Origin.
 struct Dependence {
   ValueSelection selection;
+  FractionShape shape = FractionShape::kIdentity;
   bool is_exact = false;  // it can tell all values of the column apart
   bool is_aggregated = false;
 };
@@ -43,6 +47,7 @@ void MergeDependences(Dependences& target, const Dependences& added) {
   for (const auto& [origin, dependence] : added) {
     Dependence& merged = target[origin];
     merged.selection.Merge(dependence.selection);
+    if (dependence.is_exact) merged.shape = std::max(merged.shape, dependence.shape);
     merged.is_exact |= dependence.is_exact;
     merged.is_aggregated |= dependence.is_aggregated;
   }
@@ -131,6 +136,11 @@ class SelectionTracer {
       if (selectivity == Selectivity::kUnknown && origin.is_time_of_day_read)
         selectivity = Selectivity::kFewValues;
       if (matched_by_few_values_.contains(id)) selectivity = Selectivity::kListedValues;
+      if (IsNumberType(origin.type) && origin.fraction_tests.CanSelectFewValues(origin.type)) {
+        for (const ColumnId equal : origin.equal_origins) {
+          if (origins_.at(equal).is_private) result.narrowed_numbers.insert(origins_.at(equal).column);
+        }
+      }
       if (!selectivity) continue;
       for (const ColumnId equal : origin.equal_origins) {
         const ColumnReference& column = origins_.at(equal).column;
@@ -176,8 +186,8 @@ class SelectionTracer {
   void TraceLeaf(const PlanPtr& plan) {
     for (size_t index = 0; index < plan->columns.size(); ++index) {
       const auto& [id, type] = plan->columns[index];
-      Origin& origin =
-          origins_[id] = {.scan_id = plan->columns[0].id, .is_time = IsTemporal(type), .equal_origins = {id}};
+      Origin& origin = origins_[id] = {
+          .scan_id = plan->columns[0].id, .type = type, .is_time = IsTemporal(type), .equal_origins = {id}};
       if (const auto* scan = plan->GetIf<Scan>()) {
         origin.column = {scan->table, scan->column_indexes[index]};
         origin.is_private = !federation_.tables.at(scan->table).is_public;
@@ -252,11 +262,22 @@ class SelectionTracer {
     for (size_t index = 0; index < expression->arguments.size(); ++index) {
       Dependences operands = TraceValue(expression->arguments[index]);
       for (auto& [origin, dependence] : operands) {
-        if (dependence.is_exact) ApplyCall(expression, index, origin, dependence);
+        if (!dependence.is_exact) continue;
+        if (IsReadByOtherOperand(expression, index, origin)) dependence.shape = FractionShape::kOther;
+        ApplyCall(expression, index, origin, dependence);
       }
       MergeDependences(dependences, operands);
     }
     return expressions_[expression] = dependences;
+  }
+
+  // Whether `call` combines its argument `index` with another one that depends on the origin `id`.
+  bool IsReadByOtherOperand(const ExpressionPtr& call, size_t index, ColumnId id) {
+    if (call->kind == ExpressionKind::kCase || IsCallOf(call, {kCoalesce})) return false;
+    std::vector<ExpressionPtr> others = call->arguments;
+    others.erase(others.begin() + static_cast<ptrdiff_t>(index));
+    const Dependences dependences = TraceValues(others);
+    return dependences.contains(id) && dependences.at(id).is_exact;
   }
 
   // Turns the exact `dependence` of the argument `index` on the origin `id` into that of `call`.
@@ -281,6 +302,10 @@ class SelectionTracer {
                            IsCallOf(call, {kSign, kLength, kStrlen, kBitCount}) || IsCalendarPeriod(call);
     dependence.selection = dependence.selection.ApplyCall(call, index, operand, is_coarse);
     dependence.is_exact = !is_coarse;
+    const FractionShape shape = DeriveFractionShape(call, index, dependence.shape);
+    if (is_coarse && shape != FractionShape::kRoundRemainder)
+      origin.fraction_tests.AddTest(call, index, dependence.shape);
+    dependence.shape = shape;
     origin.tests.Merge(dependence.selection);
   }
 

@@ -11,6 +11,8 @@ namespace tercet {
 
 struct SelectedColumns {
   std::map<ColumnReference, Selectivity> selectivities;
+  // The numeric columns with a test that fraction_selection.h does not list.
+  std::set<ColumnReference> narrowed_numbers;
   // The private columns that are joined to a public table whose other values a condition or an output tests.
   std::set<ColumnReference> publicly_selected;
   // The private columns that are related to public ones by anything but one equality of unchanged values.
