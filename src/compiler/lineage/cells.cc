@@ -213,7 +213,8 @@ Cells ListCells(const PlanPtr& plan, const SummedRows& rows, const ColumnSet& un
     AddArgumentColumn(call, !unread_columns.contains(column.id), rows, checker, analyzer,
                       std::span(summands).subspan(first_index, first_indexes[++index] - first_index), cells);
   }
-  if (cells.counts.size() < 2) cells.distinct_keys.clear();
+  cells.flags = ListFlagTotals(summands, cells.counts, rows, checker, analyzer);
+  if (cells.counts.size() + cells.flags.sums.size() < 2) cells.distinct_keys.clear();
   cells.has_many_counts = !cells.distinct_keys.empty() && cells.counts.size() > kMaxCountsWithDistinct;
   if (cells.has_many_counts && std::ranges::count(cells.counts, true, &AggregateCall::is_distinct) > 1) {
     throw DetailError(
@@ -227,7 +228,6 @@ Cells ListCells(const PlanPtr& plan, const SummedRows& rows, const ColumnSet& un
     divisions.erase(divisions.begin());
   }
   AppendCells(divisions, cells.predicates);
-  cells.flags = ListFlagTotals(summands, cells.counts, rows, checker, analyzer);
   if (!cells.flags.HasPredicates()) {
     for (const ExpressionPtr& deviation : cells.flags.deviations | std::views::join)
       FindOrAppend(cells.predicates, deviation);

@@ -36,6 +36,8 @@ class EntityRows {
     return MakeCast(IsPositive(CountRows(count.filter)), kBigintType);
   }
 
+  ExpressionPtr AddSum(const AggregateCall& sum) { return AddCall(sum, GetSumType(sum.arguments[0]->type)); }
+
   // `source` as seen from these rows. One value of each of its identifiers stands for an entity's rows,
   // unless it has more values than the key, as a loan's ID has.
   HiddenSource AddSource(const HiddenSource& source, const PlanPtr& input, PlanAnalyzer& analyzer) {
@@ -75,28 +77,39 @@ class EntityRows {
   ColumnId& next_id_;
 };
 
-CellCounter TestSignedSums(EntityRows& entity_rows, const std::vector<HiddenSource>& sources,
-                           const std::vector<AggregateCall>& counts, const PlanPtr& input,
-                           PlanAnalyzer& analyzer, std::vector<ExpressionPtr>& violations) {
+// The sums and differences of `counts` and `flag_sums` that include a distinct count of the key, and one of
+// `flag_sums` if there are any.
+std::vector<Division> ListSignedSums(EntityRows& entity_rows, const std::vector<AggregateCall>& counts,
+                                     const std::vector<AggregateCall>& flag_sums) {
   std::vector<Summand> weights;
   ColumnSet key_weight_columns;
+  ColumnSet flag_columns;
   for (const AggregateCall& count : counts) {
     weights.push_back({.value = entity_rows.AddCount(count)});
     if (entity_rows.CountsKey(count)) key_weight_columns.merge(GetColumns(weights.back().value));
   }
-  CellCounter counter = entity_rows.CountEntities(input, analyzer);
-  for (const Division& division : ListDivisions(weights, kMaxCountsWithDistinct)) {
-    if (division.value_count == 1 || !Intersects(GetColumns(division.amount), key_weight_columns)) continue;
-    std::vector<ExpressionPtr> tests;
-    for (const HiddenSource& source : sources)
-      counter.AppendViolations(division.is_nonzero, source, /*needs_three_rows=*/false, tests);
-    // The rows without a key belong to other entities, and are a cell of the distinct count.
-    const ExpressionPtr lacks_key =
-        MakeConjunction({division.is_nonzero, MakePredicate(kIsNull, {entity_rows.GetKey()})});
-    violations.push_back(
-        MakeConjunction({MakeDisjunction(tests), counter.CompareCount(kEqual, lacks_key, 0)}));
+  for (const AggregateCall& sum : flag_sums) {
+    weights.push_back({.value = entity_rows.AddSum(sum)});
+    flag_columns.insert(weights.back().value->column);
   }
-  return counter;
+  std::vector<Division> divisions = ListDivisions(weights, kMaxCountsWithDistinct);
+  std::erase_if(divisions, [&](const Division& division) {
+    const ColumnSet columns = GetColumns(division.amount);
+    return division.value_count == 1 || !Intersects(columns, key_weight_columns) ||
+           (!flag_sums.empty() && !Intersects(columns, flag_columns));
+  });
+  return divisions;
+}
+
+// Holds if `sum` rests on one entity of `sources`.
+ExpressionPtr TestSignedSum(const Division& sum, const ExpressionPtr& key,
+                            const std::vector<HiddenSource>& sources, CellCounter& counter) {
+  std::vector<ExpressionPtr> tests;
+  for (const HiddenSource& source : sources)
+    counter.AppendViolations(sum.is_nonzero, source, /*needs_three_rows=*/false, tests);
+  // The rows without a key belong to other entities, and are a cell of the distinct count.
+  const ExpressionPtr lacks_key = MakeConjunction({sum.is_nonzero, MakePredicate(kIsNull, {key})});
+  return MakeConjunction({MakeDisjunction(tests), counter.CompareCount(kEqual, lacks_key, 0)});
 }
 
 CellCounter TestRepeatedRows(EntityRows& entity_rows, const std::vector<HiddenSource>& sources,
@@ -130,10 +143,15 @@ PlanPtr JoinEntityCounts(const PlanPtr& plan, const std::vector<ExpressionPtr>& 
   sources.reserve(rows.sources.size());
   for (const HiddenSource& source : rows.sources)
     sources.push_back(entity_rows.AddSource(source, rows.plan, analyzer));
-  const CellCounter counter =
-      cells.has_many_counts
-          ? TestRepeatedRows(entity_rows, sources, cells, rows.plan, analyzer, violations)
-          : TestSignedSums(entity_rows, sources, cells.counts, rows.plan, analyzer, violations);
+  std::vector<Division> sums;
+  if (!cells.has_many_counts) sums = ListSignedSums(entity_rows, cells.counts, {});
+  if (!cells.flags.sums.empty())
+    std::ranges::copy(ListSignedSums(entity_rows, cells.counts, cells.flags.sums), std::back_inserter(sums));
+  CellCounter counter = cells.has_many_counts
+                            ? TestRepeatedRows(entity_rows, sources, cells, rows.plan, analyzer, violations)
+                            : entity_rows.CountEntities(rows.plan, analyzer);
+  for (const Division& sum : sums)
+    violations.push_back(TestSignedSum(sum, entity_rows.GetKey(), sources, counter));
   return counter.JoinByGroups(plan);
 }
 

@@ -19,8 +19,8 @@
 namespace tercet {
 
 // Joins `plan`, whose first outputs are the `groups` of `rows`, with one row per group. Appends tests, of
-// which one holds if a sum or difference of `cells.counts` can rest on one value of `key` or
-// on one entity.
+// which one holds if a sum or difference of `cells.counts` and the summed flags can rest on one value of
+// `key` or on one entity.
 PlanPtr JoinEntityCounts(const PlanPtr& plan, const std::vector<ExpressionPtr>& groups,
                          const SummedRows& rows, const ExpressionPtr& key, const Cells& cells,
                          PlanAnalyzer& analyzer, ColumnId& next_id, std::vector<ExpressionPtr>& violations);

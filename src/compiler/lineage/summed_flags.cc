@@ -41,6 +41,21 @@ void AppendConstant(int value, const SqlType& type, const ValueBounds& bounds,
   if (bounds.range.Contains({scaled, scaled})) FindOrAppend(constants, MakeConstant(scaled, type));
 }
 
+// Holds if the total with `deviations` is one constant in the cells that satisfy `predicate`, and one in the
+// others. It is then a combination of two counts. The rows of `sums` are the cells.
+ExpressionPtr TestPredicateDeterminesTotal(const ExpressionPtr& predicate,
+                                           const std::vector<CellSize>& deviations, CellCounter& sums) {
+  std::vector<ExpressionPtr> conjuncts;
+  for (const ExpressionPtr& side : {predicate, Negate(predicate)}) {
+    std::vector<ExpressionPtr> is_constant;
+    is_constant.reserve(deviations.size());
+    for (const CellSize& size : deviations)
+      is_constant.push_back(sums.CompareCount(kEqual, MakeConjunction({side, size.has_rows}), 0));
+    conjuncts.push_back(MakeDisjunction(std::move(is_constant)));
+  }
+  return MakeConjunction(std::move(conjuncts));
+}
+
 }  // namespace
 
 FlagTotals ListFlagTotals(std::vector<Summand> summands, const std::vector<AggregateCall>& counts,
@@ -51,13 +66,20 @@ FlagTotals ListFlagTotals(std::vector<Summand> summands, const std::vector<Aggre
   });
   if (summands.empty()) return {};
   FlagTotals totals;
-  for (const Summand& summand : summands)
-    AppendPredicate(CombineConditions(summand.conditions), totals.sum_predicates);
+  for (const Summand& summand : summands) {
+    const ExpressionPtr condition = CombineConditions(summand.conditions);
+    AppendPredicate(condition, totals.sum_predicates);
+    if (std::ranges::none_of(totals.sums, [&](const AggregateCall& sum) {
+          return AreEqual(sum.arguments[0], summand.value) && AreEqual(sum.filter, condition);
+        }))
+      totals.sums.push_back({.function = kSum, .arguments = {summand.value}, .filter = condition});
+  }
   for (const AggregateCall& count : counts) {
     AppendPredicate(count.filter, totals.count_predicates);
     totals.has_unconditional_count |= IsConstant(count.filter, 1);
   }
   for (const Division& sum : ListDivisions(summands)) {
+    if (sum.value_count == 1) totals.single_flag_indexes.insert(totals.deviations.size());
     const SqlType& type = sum.amount->type;
     const ValueBounds bounds = analyzer.GetBounds(rows.plan, sum.amount);
     std::vector<ExpressionPtr> constants;
@@ -67,7 +89,12 @@ FlagTotals ListFlagTotals(std::vector<Summand> summands, const std::vector<Aggre
       for (size_t weight = 1; weight <= totals.count_predicates.size() + 1; ++weight)
         AppendConstant(static_cast<int>(weight), type, bounds, constants);
     } else {
-      for (const int weight : {1, -1}) AppendConstant(weight, type, bounds, constants);
+      // In a cell of the counts, each flag can add 1.
+      const auto max_weight = static_cast<int>(totals.count_predicates.empty() ? 1 : sum.value_count);
+      for (int weight = 1; weight <= max_weight; ++weight) {
+        AppendConstant(weight, type, bounds, constants);
+        AppendConstant(-weight, type, bounds, constants);
+      }
     }
     std::vector<ExpressionPtr>& deviations = totals.deviations.emplace_back(1, sum.MakeContribution());
     for (const ExpressionPtr& constant : constants) {
@@ -101,7 +128,9 @@ PlanPtr JoinFlagTests(const PlanPtr& plan, const std::vector<ExpressionPtr>& gro
   const bool counts_summed_rows = totals.has_unconditional_count && totals.sum_predicates.empty();
   std::vector<ExpressionPtr> is_cancellable;  // by total
   std::vector<ExpressionPtr> has_single_remainder;
-  for (const std::vector<CellSize>& deviations : sizes) {
+  const std::vector<ExpressionPtr> cell_outputs = MakeColumns(cells.BuildNode()->columns);
+  for (size_t total_index = 0; total_index < sizes.size(); ++total_index) {
+    const std::vector<CellSize>& deviations = sizes[total_index];
     std::vector<ExpressionPtr> is_small;
     std::vector<ExpressionPtr> is_large;
     std::vector<ExpressionPtr> conjuncts;
@@ -111,9 +140,15 @@ PlanPtr JoinFlagTests(const PlanPtr& plan, const std::vector<ExpressionPtr>& gro
       if (conjuncts.empty() || counts_summed_rows) conjuncts.push_back(has_cell(size.has_rows));
     }
     conjuncts.push_back(Negate(has_cell(MakeConjunction(is_large))));
-    // If only 0 fits each cell, no count helps, and the cells of the sums decide.
+    // If only 0 fits each cell, no count helps, and the cells of the sums decide. Counts that are 0 in
+    // all large cells are also 0 in the small ones, or fail CellCounter::TestCountCells.
     is_large.erase(is_large.begin());
-    conjuncts.push_back(has_cell(Negate(MakeConjunction(std::move(is_large)))));
+    const ExpressionPtr is_exempt = counts_summed_rows ? is_small_cell : MakeBoolean(false);
+    conjuncts.push_back(has_cell(Negate(MakeDisjunction({MakeConjunction(std::move(is_large)), is_exempt}))));
+    if (counts_summed_rows && totals.single_flag_indexes.contains(total_index)) {
+      for (size_t index = sum_key_count; index < keys.size(); ++index)
+        conjuncts.push_back(Negate(TestPredicateDeterminesTotal(cell_outputs[index], deviations, sums)));
+    }
     is_cancellable.push_back(MakeConjunction(std::move(conjuncts)));
     has_single_remainder.push_back(
         MakeConjunction({is_cancellable.back(), has_cell(MakeDisjunction(std::move(is_small)))}));

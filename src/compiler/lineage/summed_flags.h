@@ -14,6 +14,7 @@
 // Costs: per total and constant, the calls of one cell (cell_counter.h).
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "compiler/lineage/plain_forms.h"
@@ -24,6 +25,8 @@ namespace tercet {
 struct FlagTotals {
   // Per sum or difference of flags, the rows in which it is not 0, then those for each other constant.
   std::vector<std::vector<ExpressionPtr>> deviations;
+  std::set<size_t> single_flag_indexes;  // among `deviations`
+  std::vector<AggregateCall> sums;       // of each flag, without a factor
   std::vector<ExpressionPtr> sum_predicates;
   std::vector<ExpressionPtr> count_predicates;
   bool has_unconditional_count = false;
