@@ -219,7 +219,7 @@ std::vector<std::string> DescribeRemovalByNulls(const Federation& federation, co
         continue;
       sentences.insert(EscapeControlCharacters(fmt::format(
           "A row can also be removed, without a notice, if {} is NULL for some of its contributors, but for "
-          "fewer than a rule requires. A filter on IS NOT NULL, or coalesce with 0, avoids that.",
+          "fewer than a rule requires. IS NOT NULL in WHERE, or coalesce with 0, avoids that.",
           FormatColumnName(federation, source.column))));
     }
   }

@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <limits>
 #include <map>
+#include <ranges>
 #include <set>
 #include <span>
 
@@ -293,6 +295,12 @@ class RuleRewriter {
       CheckContributorTests(plan, use);
       for (const CellTests& cells : ListCellTests(aggregate, totals, use))
         keep_groups(FindGroupsWithLargeCells(aggregate.groups, totals.input, use, cells));
+      std::vector<ExpressionPtr> tested_steps;
+      for (const StepRange& step : totals.steps) {
+        if (GetMinBranchCount(use.rule) < 2 || ContainsEqual(tested_steps, step.minimum)) continue;
+        tested_steps.push_back(step.minimum);
+        keep_groups(FindGroupsWithVaryingStep(aggregate.groups, totals.input, use, step));
+      }
     }
     return result;
   }
@@ -402,7 +410,7 @@ class RuleRewriter {
       FindOrAppend(test->contributions, contribution);
     };
     add_test(ListContributorPredicates(aggregate, use), MakeBoolean(true));
-    for (const Division& division : totals.divisions)
+    for (const Division& division : std::array{totals.divisions, totals.column_divisions} | std::views::join)
       add_test(division.predicates, division.MakeContribution());
     if (const std::optional<Division>& counts = totals.null_counts)
       tests.push_back({counts->predicates, {counts->MakeContribution()}, counts->predicates.size() > 1});
@@ -444,6 +452,40 @@ class RuleRewriter {
           {is_released, TestCountsIsolateNoCell(results, count, GetMinBranchCount(use.rule), totals)});
     }
     return MakeFilter(totals.BuildNode(cells.BuildNode(contributors.BuildNode(input))), is_released);
+  }
+
+  // The groups other than those in which `step` has one result for most contributors, and too few have
+  // another.
+  PlanPtr FindGroupsWithVaryingStep(std::vector<ExpressionPtr> groups, const PlanPtr& input,
+                                    const RuleUse& use, const StepRange& step) {
+    using enum Function;
+    const size_t group_count = groups.size();
+    groups.push_back(MakeColumn(use.rows.column));
+    AggregateBuilder contributors(groups, next_id_);
+    const SqlType& type = step.minimum->type;
+    const ExpressionPtr minimum = contributors.AddCall({kMin, {step.minimum}}, type);
+    const ExpressionPtr maximum = contributors.AddCall({kMax, {step.maximum}}, type);
+    std::vector<ExpressionPtr> keys = contributors.ListFirstOutputs(groups.size());
+    const AggregateCall count_call{
+        .function = kCount, .arguments = {keys.back()}, .filter = MakePredicate(kIsNotNull, {minimum})};
+    keys.back() = MakeCase({MakePredicate(kEqual, {minimum, maximum}), minimum, MakeConstant({}, type)});
+    AggregateBuilder results(keys, next_id_);
+    const ExpressionPtr count = results.AddCall(count_call, kBigintType);
+    const ExpressionPtr has_one_result =
+        MakePredicate(kIsNotNull, {results.ListFirstOutputs(keys.size()).back()});
+    AggregateBuilder totals(results.ListFirstOutputs(group_count), next_id_);
+    const ExpressionPtr equal_count =
+        totals.AddCall({.function = kMax, .arguments = {count}, .filter = has_one_result}, kBigintType);
+    const ExpressionPtr total =
+        MakeCast(totals.AddCall({kSum, {count}}, GetSumType(kBigintType)), kBigintType);
+    const ExpressionPtr other_count = MakeFunction(kSubtract, {total, equal_count}, kBigintType);
+    const ExpressionPtr is_nearly_constant =
+        MakeConjunction({CompareCount(kGreater, other_count, 0),
+                         CompareCount(kLess, other_count, GetMinBranchCount(use.rule)),
+                         MakePredicate(kLess, {other_count, equal_count})});
+    return MakeFilter(
+        totals.BuildNode(results.BuildNode(contributors.BuildNode(input))),
+        MakePredicate(kNot, {MakePredicate(kCoalesce, {is_nearly_constant, MakeBoolean(false)})}));
   }
 
   // The first `group_count` columns of both plans are the groups.
@@ -507,7 +549,8 @@ class RuleRewriter {
                                                       CompareCount(Function::kEqual, count, 0)}));
       }
     }
-    for (const Division& division : implied.divisions) {
+    for (const Division& division :
+         std::array{implied.divisions, implied.column_divisions} | std::views::join) {
       if (division.predicates.empty() && rule.min_count > 1)
         FindOrAppend(conditions, division.MakeContribution());
     }

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "common/error.h"
+#include "compiler/import/summand_terms.h"
 #include "plan/expression_traits.h"
 
 namespace tercet {
@@ -13,18 +14,12 @@ namespace {
 using enum Function;
 
 constexpr size_t kMaxValueCount = 64;
+// Each of these costs one test, whereas values are tested in pairs.
+constexpr size_t kMaxCarriedCount = 1024;
 
 bool ContainsNode(const PlanPtr& plan, const PlanPtr& node) {
   return std::ranges::count(ListNodes(plan), node) > 0;
 }
-
-// The projections above `source`, which is the scan, or the last aggregate or union of its rows.
-struct ExposedRows {
-  PlanPtr plan;  // they also output their operands
-  PlanPtr source;
-  Substitution definitions;
-  ColumnSet derived_columns;  // those of `source`, and what is computed from them
-};
 
 // `new_source`, unless it is null, replaces the source, and has further outputs.
 ExposedRows ExposeOperands(const PlanPtr& plan, const PlanPtr& scan, const PlanPtr& new_source = nullptr) {
@@ -53,92 +48,53 @@ ExposedRows ExposeOperands(const PlanPtr& plan, const PlanPtr& scan, const PlanP
   return rows;
 }
 
-// The parts of one summand that read the table.
-class TermCollector {
- public:
-  TermCollector(const ExposedRows& rows, const Summand& summand) : rows_(rows) {
-    if (IsDerived(summand.value) && !IsColumn(summand.value)) CollectParts(summand, /*is_added=*/true);
-  }
-
-  std::vector<Summand> terms;     // which it adds or chooses among
-  std::vector<Summand> operands;  // of its other functions
-  bool has_known_term = false;    // one that does not read the table
-
- private:
-  bool IsDerived(const ExpressionPtr& value) const {
-    return value && Intersects(GetColumns(value), rows_.derived_columns);
-  }
-
-  void CollectOperand(const ExpressionPtr& operand, const std::vector<ExpressionPtr>& conditions,
-                      bool is_added) {
-    const Summand summand = ParseSummand(operand, rows_.definitions, conditions);
-    if (!IsDerived(summand.value)) {
-      has_known_term |= is_added && !IsZero(operand) && !IsNullLiteral(operand);
-      return;
-    }
-    if (!IsNumberType(summand.value->type)) return;
-    (is_added ? terms : operands).push_back(summand);
-    if (visited_.insert(summand.value).second) CollectParts(summand, is_added);
-  }
-
-  void CollectParts(const Summand& summand, bool is_added) {
-    const ExpressionPtr& value = summand.value;
-    const std::vector<ExpressionPtr>& arguments = value->arguments;
-    std::vector<ExpressionPtr> conditions = summand.conditions;
-    const auto collect_branch = [&](const ExpressionPtr& condition, const ExpressionPtr& result) {
-      conditions.push_back(condition);
-      CollectOperand(result, conditions, is_added);
-      conditions.back() = MakePredicate(kNot, {MakePredicate(kCoalesce, {condition, MakeBoolean(false)})});
-    };
-    if (value->kind == ExpressionKind::kCase) {
-      for (size_t index = 0; index + 1 < arguments.size(); index += 2)
-        collect_branch(arguments[index], arguments[index + 1]);
-      CollectOperand(arguments.back(), conditions, is_added);
-    } else if (IsCallOf(value, {kCoalesce})) {
-      for (const ExpressionPtr& argument : arguments)
-        collect_branch(MakePredicate(kIsNotNull, {argument}), argument);
-    } else if (IsCallOf(value, {kGreatest, kLeast}) && arguments.size() == 2) {
-      // A row that equals a constant limit hides no row beyond it.
-      const size_t first = GetColumns(arguments[0]).empty() ? 1 : 0;
-      const Function comparison = value->function == kGreatest ? kGreater : kLess;
-      collect_branch(MakePredicate(comparison, {arguments[first], arguments[1 - first]}), arguments[first]);
-      CollectOperand(arguments[1 - first], conditions, is_added);
-    } else if (IsCallOf(value, {kTry})) {
-      for (const ColumnId column : GetColumns(value))
-        CollectOperand(MakeColumn(FindColumn(rows_.plan, column)), conditions, /*is_added=*/false);
-    } else {
-      const bool is_linear = IsCallOf(value, {kAdd, kSubtract}) || value->kind == ExpressionKind::kCast;
-      for (const ExpressionPtr& argument : arguments)
-        CollectOperand(argument, conditions, is_added && is_linear);
-    }
-  }
-
-  const ExposedRows& rows_;
-  std::set<ExpressionPtr> visited_;  // definitions share their operands
-};
-
-// The terms of `summand` that have no terms themselves. An inner aggregate or a union passes on only its
-// result.
+// An inner aggregate or a union passes on only its result.
 std::vector<Summand> ListInnerTerms(const ExposedRows& rows, const Summand& summand) {
-  TermCollector collector(rows, summand);
+  const TermCollector collector(rows, summand);
   if (collector.has_known_term && !collector.terms.empty()) {
     throw UserError(
         "a constant or another table's column that is added to a value below an inner aggregate or a union; "
         "add it in the last aggregate, or to its result");
   }
-  collector.terms.push_back(summand);
-  std::erase_if(collector.terms, [&](const Summand& term) {
-    return !term.value || !IsNumberType(term.value->type) ||
-           !Intersects(GetColumns(term.value), rows.derived_columns) ||
-           !TermCollector(rows, term).terms.empty();
-  });
-  return collector.terms;
+  return ListSimpleTerms(rows, summand);
+}
+
+void CheckValueCount(const std::vector<Summand>& summands, size_t max_count = kMaxValueCount) {
+  if (ListValues(summands).size() > max_count)
+    throw UserError("that many terms in the arguments of one aggregate; split the query");
+}
+
+// The divisions of the sums and differences of several values of `summands`.
+std::vector<Division> ListDifferences(const std::vector<Summand>& summands) {
+  CheckValueCount(summands);
+  std::vector<Division> divisions = ListDivisions(summands);
+  std::erase_if(divisions, [](const Division& division) { return division.value_count < 2; });
+  return divisions;
+}
+
+// `summand`, its terms and its operands.
+std::vector<Summand> ListParts(const Summand& summand, const TermCollector& collector) {
+  std::vector<Summand> parts = collector.terms;
+  parts.push_back(summand);
+  std::ranges::copy(collector.operands, std::back_inserter(parts));
+  return parts;
 }
 
 // The value of `term`, without its factor, or NULL where one of its conditions fails.
 ExpressionPtr MakeTermValue(const Summand& term) {
   if (term.conditions.empty()) return term.value;
   return MakeCase({CombineConditions(term.conditions), term.value, MakeConstant({}, term.value->type)});
+}
+
+// The ranges of the steps of `collector`, in which NULL counts as 0.
+std::vector<StepRange> ListStepRanges(const TermCollector& collector) {
+  std::vector<StepRange> ranges;
+  for (Summand step : collector.steps) {
+    step.value = MakeFunction(kCoalesce, {step.value, MakeZero(step.value->type)}, step.value->type);
+    const ExpressionPtr value = MakeTermValue(step);
+    ranges.push_back({value, value});
+  }
+  return ranges;
 }
 
 // Makes an inner aggregate or a union also output each term of its values, without its factor:
@@ -180,11 +136,9 @@ class TermCarrier {
       if (!call) continue;
       const Summand argument = ParseSummand(call->arguments[0], inner_rows_.definitions);
       const TermCollector collector(inner_rows_, argument);
-      std::vector<Summand> parts = collector.terms;
-      parts.push_back(argument);
-      std::ranges::copy(collector.operands, std::back_inserter(parts));
       std::vector<ExpressionPtr> row_counts;
-      for (const Summand& count : inner_->AddOperandCounts(parts)) row_counts.push_back(MakeTermValue(count));
+      for (const Summand& count : inner_->AddOperandCounts(ListParts(argument, collector)))
+        row_counts.push_back(MakeTermValue(count));
       for (const Summand& operand : collector.operands)
         row_counts.push_back(MakeCast(ListDivisions({operand}).front().MakeContribution(), kBigintType));
       const AggregateCall sum{.function = kSum, .arguments = {nullptr}, .filter = call->filter};
@@ -192,6 +146,58 @@ class TermCarrier {
         counts.push_back({.conditions = summand.conditions, .value = AddOutput(sum, row_count)});
     }
     return counts;
+  }
+
+  // For each sum or difference of the terms within `summands`, or of their columns, the number of rows in
+  // which it is not 0. Unless `is_required`, products of columns are left to ExpandSummands.
+  std::vector<Summand> AddDifferenceCounts(const std::vector<Summand>& summands, bool is_required) {
+    std::vector<Summand> terms;
+    std::vector<ExpressionPtr> conditions;
+    for (const Summand& summand : summands) {
+      const std::optional<AggregateCall> call = FindCall(summand.value);
+      if (!call) continue;
+      FindOrAppend(conditions, CombineConditions(summand.conditions));
+      std::ranges::copy(ListSimpleTerms(inner_rows_, ParseArgument(*call, inner_rows_.definitions)),
+                        std::back_inserter(terms));
+    }
+    if (terms.empty()) return {};
+    if (std::vector<Summand> columns = ListCancellableColumns(inner_rows_, terms); !columns.empty()) {
+      terms = std::move(columns);
+      is_required = true;
+    }
+    std::vector<ExpressionPtr> row_counts;
+    for (const Summand& count : inner_->AddDifferenceCounts(terms, is_required))
+      row_counts.push_back(MakeTermValue(count));
+    for (const Division& division : is_required ? ListDifferences(terms) : std::vector<Division>())
+      row_counts.push_back(MakeCast(division.MakeContribution(), kBigintType));
+    std::vector<Summand> counts;
+    for (const ExpressionPtr& row_count : row_counts) {
+      const ExpressionPtr count = AddOutput({.function = kSum, .arguments = {nullptr}}, row_count);
+      for (const ExpressionPtr& condition : conditions)
+        counts.push_back({.conditions = SplitConjunction(condition), .value = count});
+    }
+    CheckValueCount(counts, kMaxCarriedCount);
+    return counts;
+  }
+
+  // The ranges of the steps within those of `summands` that are outputs of the source.
+  std::vector<StepRange> AddStepRanges(const std::vector<Summand>& summands) {
+    std::vector<StepRange> ranges;
+    for (const Summand& summand : summands) {
+      const std::optional<AggregateCall> call = FindCall(summand.value);
+      if (!call) continue;
+      const Summand argument = ParseSummand(call->arguments[0], inner_rows_.definitions);
+      const TermCollector collector(inner_rows_, argument);
+      std::vector<StepRange> inner_ranges = inner_->AddStepRanges(ListParts(argument, collector));
+      std::ranges::copy(ListStepRanges(collector), std::back_inserter(inner_ranges));
+      const auto add_extreme = [&](Function function, const ExpressionPtr& value) {
+        const AggregateCall extreme{.function = function, .arguments = {nullptr}, .filter = call->filter};
+        return MakeTermValue({.conditions = summand.conditions, .value = AddOutput(extreme, value)});
+      };
+      for (const StepRange& range : inner_ranges)
+        ranges.push_back({add_extreme(kMin, range.minimum), add_extreme(kMax, range.maximum)});
+    }
+    return ranges;
   }
 
   // The rows, which also output their operands and the added columns.
@@ -215,7 +221,11 @@ class TermCarrier {
     const std::optional<AggregateCall> call = FindCall(value);
     if (!call) return {value};
     const Summand argument = ParseSummand(call->arguments[0], inner_rows_.definitions);
-    const std::vector<Summand> terms = inner_->ExpandSummands(ListInnerTerms(inner_rows_, argument));
+    std::vector<Summand> terms = inner_->ExpandSummands(ListInnerTerms(inner_rows_, argument));
+    // Without its factor, a constant counts the rows that satisfy its conditions.
+    if (!argument.value && argument.factor != 1 && IsNumberType(value->type) &&
+        (call->function == kSum || !argument.conditions.empty()))
+      terms = {{.value = MakeCast(CombineConditions(argument.conditions), kBigintType)}};
     const bool is_own_term = terms.size() == 1 && terms[0].value == argument.value && !argument.is_scaled;
     if (is_own_term || terms.empty() ||
         std::set{kBitAnd, kBitOr, kBitXor, kRegrCount, kList, kStringAgg}.contains(call->function))
@@ -329,6 +339,7 @@ RuleTotals ListRuleTotals(const Aggregate& aggregate, const PlanPtr& input, cons
   RuleTotals totals;
   std::vector<Summand> summands;
   std::vector<Summand> operands;
+  std::vector<Summand> simple_terms;
   for (const AggregateCall& call : aggregate.calls) {
     const bool is_sum = call.function == kSum || call.function == kAvg;
     if (is_sum || IsCount(call))
@@ -340,18 +351,36 @@ RuleTotals ListRuleTotals(const Aggregate& aggregate, const PlanPtr& input, cons
     std::ranges::copy(collector.terms, std::back_inserter(is_sum ? summands : operands));
     std::ranges::copy(collector.operands, std::back_inserter(operands));
     if (is_sum) AppendTermSums(collector.terms, collector.has_known_term, totals.term_sums);
+    if (is_sum) std::ranges::copy(ListSimpleTerms(rows, argument), std::back_inserter(simple_terms));
     if (!is_sum) carrier.ExpandSummands({argument});  // refuses a known term
+    std::ranges::copy(ListStepRanges(collector), std::back_inserter(totals.steps));
+    std::ranges::copy(carrier.AddStepRanges(ListParts(argument, collector)),
+                      std::back_inserter(totals.steps));
+  }
+  for (Summand& summand : summands) {
+    if (const Summand unscaled = RemoveFactors(rows, summand); unscaled.value) summand = unscaled;
   }
   std::erase_if(summands, [&](const Summand& summand) {
     return summand.value && (!IsNumberType(summand.value->type) ||
                              !Intersects(GetColumns(summand.value), rows.derived_columns));
   });
   carrier.ExpandSummands(operands);
-  std::ranges::copy(carrier.AddOperandCounts(summands), std::back_inserter(operands));
+  CheckValueCount(summands);
+  CheckValueCount(operands);
+  std::vector<Summand> parts = summands;
+  std::ranges::copy(operands, std::back_inserter(parts));
+  std::ranges::copy(carrier.AddOperandCounts(parts), std::back_inserter(operands));
+  CheckValueCount(operands, kMaxCarriedCount);
   const std::vector<Summand> inner_terms = carrier.ExpandSummands(summands);
   const std::vector<ExpressionPtr> values = ListValues(summands);
-  if (std::max({values.size(), ListValues(operands).size(), ListValues(inner_terms).size()}) > kMaxValueCount)
-    throw UserError("that many terms in the arguments of one aggregate; split the query");
+  CheckValueCount(inner_terms);
+  const std::vector<Summand> columns = ListCancellableColumns(rows, simple_terms);
+  totals.column_divisions = ListDifferences(columns);
+  // Of many terms only pairs are combined, although several can be subtotals of one column.
+  const bool has_many_terms = ListValues(inner_terms).size() > kMaxCombinedValueCount;
+  for (const Summand& count : carrier.AddDifferenceCounts(columns.empty() ? simple_terms : columns,
+                                                          !columns.empty() || has_many_terms))
+    totals.column_divisions.push_back(ListDivisions({count}).front());
   totals.input = carrier.BuildPlan();
   totals.divisions = ListDivisions(summands);
   if (!std::ranges::equal(ListValues(inner_terms), values, AreEqual)) {

@@ -3,6 +3,7 @@
 //   sum(x + 1), count(*)          the total of x: a summand that is not plain counts with each of its terms
 //   sum(x), sum(y)                those of lineage/divisions.h
 //   sum(s), of s = sum(2 * x + y)  also those of the subtotals sum(x) and sum(y)
+//   sum(f(x)), sum(g(y))          those of sum(x) and sum(y), unless both are products of columns
 #pragma once
 
 #include <optional>
@@ -12,9 +13,17 @@
 
 namespace tercet {
 
+// The least and the greatest result of one step (summand_terms.h) that a row stands for. NULL if it has none.
+struct StepRange {
+  ExpressionPtr minimum;
+  ExpressionPtr maximum;
+};
+
 struct RuleTotals {
   PlanPtr input;  // also outputs the columns that the other fields read
   std::vector<Division> divisions;
+  std::vector<Division> column_divisions;  // of the sums and differences of columns within functions
+  std::vector<StepRange> steps;  // one that is nearly constant hides the contributors for which it differs
   std::vector<AggregateCall> term_sums;  // of the terms of each sum that is not plain
   // The counts, if the NULLs of stored columns divide them further than in `divisions`.
   std::optional<Division> null_counts;

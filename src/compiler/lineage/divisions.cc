@@ -13,10 +13,6 @@ struct Term {
   bool is_subtracted = false;
 };
 
-ExpressionPtr MakeZero(const SqlType& type) {
-  return MakeConstant(IsExactType(type) ? SqlValue(BigInt(0)) : SqlValue(0.0), type);
-}
-
 ExpressionPtr JoinConjuncts(const std::vector<ExpressionPtr>& predicates) {
   std::vector<ExpressionPtr> conjuncts;
   for (const ExpressionPtr& predicate : predicates) AppendConjuncts(predicate, {}, conjuncts);

@@ -78,6 +78,10 @@ void AppendConjuncts(const ExpressionPtr& predicate, const Substitution& definit
   }
 }
 
+ExpressionPtr MakeZero(const SqlType& type) {
+  return MakeConstant(IsExactType(type) ? SqlValue(BigInt(0)) : SqlValue(0.0), type);
+}
+
 bool IsZero(const ExpressionPtr& expression) {
   return IsNumberType(expression->type) && FindLiteralNumber(expression) == 0;
 }
@@ -95,6 +99,7 @@ Summand ParseSummand(const ExpressionPtr& expression, const Substitution& defini
     const ExpressionPtr value = ResolveColumn(summand.value, definitions);
     const std::vector<ExpressionPtr>& arguments = value->arguments;
     if (GetColumns(value).empty()) {
+      summand.factor *= std::abs(FindLiteralNumber(value).value_or(0));
       summand.value = nullptr;
     } else if (IsNumberCast(value) && arguments[0]->type == kBooleanType) {
       AppendConjuncts(arguments[0], definitions, summand.conditions);
@@ -104,6 +109,7 @@ Summand ParseSummand(const ExpressionPtr& expression, const Substitution& defini
       summand.value = arguments[0];
     } else if (IsCallOf(value, {Function::kCoalesce}) && arguments.size() == 2 && IsZero(arguments[1])) {
       summand.has_zero_default = true;
+      summand.replaces_nulls = true;
       summand.value = arguments[0];
     } else if (value->kind == ExpressionKind::kCase && arguments.size() == 3 &&
                (IsNullLiteral(arguments[2]) || IsZero(arguments[2]))) {
@@ -143,7 +149,8 @@ std::vector<Summand> ListSummands(const AggregateCall& call, const Substitution&
     return {argument, present};
   }
   const ExpressionPtr tested = argument.value ? argument.value : argument.boolean_operand;
-  if (tested && !(IsColumn(tested) && (call.is_distinct || stored_columns.contains(tested->column))))
+  if (tested && !argument.replaces_nulls &&
+      !(IsColumn(tested) && (call.is_distinct || stored_columns.contains(tested->column))))
     present.conditions.push_back(MakePredicate(Function::kIsNotNull, {tested}));
   present.value = nullptr;
   if (IsCount(call)) return {present};

@@ -19,8 +19,9 @@ struct Summand {
   std::vector<ExpressionPtr> conditions;  // conjuncts, the outermost first
   ExpressionPtr value;                    // null for a constant, whose sum counts rows
   bool is_scaled = false;
-  double factor = 1;  // the magnitude by which `value` is scaled
+  double factor = 1;  // the magnitude by which `value` is scaled, or that of the constant
   bool has_zero_default = false;
+  bool replaces_nulls = false;  // those of `value`, by 0
   // The first `conditions`, which give NULL where they fail. The others give 0.
   size_t null_condition_count = 0;
   ExpressionPtr boolean_operand;  // the last condition, if it is cast to a number
@@ -33,6 +34,7 @@ ExpressionPtr ResolveColumn(ExpressionPtr expression, const Substitution& defini
 void AppendConjuncts(const ExpressionPtr& predicate, const Substitution& definitions,
                      std::vector<ExpressionPtr>& conditions);
 
+ExpressionPtr MakeZero(const SqlType& type);
 // Whether `expression` is the number 0, apart from casts.
 bool IsZero(const ExpressionPtr& expression);
 // Likewise for NULL.

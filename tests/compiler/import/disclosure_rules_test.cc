@@ -288,7 +288,8 @@ std::vector<SqlRow> QueryWithOneLateBank(const std::string& sql, DisclosureRule 
       FROM loans)");
   const std::string view =
       "WITH t AS (SELECT bank_id, loan_id, outstanding_amount AS amount, impairment_amount AS late, "
-      "collateral_value AS paid, product_type AS name, days_past_due AS days FROM loans WHERE loan_id >= 0) ";
+      "collateral_value AS paid, product_type AS name, days_past_due AS days, origination_date AS opened "
+      "FROM loans WHERE loan_id >= 0) ";
   return reference.QueryRows(PrintPlan(ImportQuery(database, catalog, view + sql).root)).rows;
 }
 
@@ -329,6 +330,52 @@ TEST(DisclosureRulesTest, NoDifferenceOfSumsRestsOnOneContributor) {
   EXPECT_THAT(
       QueryWithOneLateBank("SELECT sum(amount), sum(amount) FILTER (loan_id % 2 = 0), sum(days) FROM t"),
       testing::SizeIs(1));
+}
+
+// The total of `argument` beside a count and a sum: directly, of subtotals, and of a union.
+std::vector<std::string> ListTotalQueries(const std::string& argument) {
+  const std::string totals = "SELECT count(*), sum(x), sum(y) FROM ";
+  return {
+      totals + "(SELECT " + argument + " AS x, amount AS y FROM t)",
+      totals + "(SELECT sum(" + argument + ") AS x, sum(amount) AS y FROM t GROUP BY bank_id)",
+      totals + "(SELECT sum(x) AS x, sum(y) AS y FROM (SELECT bank_id, sum(" + argument +
+          ") AS x, sum(amount) AS y FROM t GROUP BY bank_id, loan_id % 2) GROUP BY bank_id)",
+      totals + "(SELECT " + argument + " AS x, amount AS y FROM t UNION ALL SELECT 0, 0)",
+  };
+}
+
+TEST(DisclosureRulesTest, NoFunctionHidesTheDifferenceOfTwoColumns) {
+  for (const char* argument :
+       {"2e0 * amount * (1e0 + amount - coalesce(paid, 0))", "paid * 100 / 1000", "round(paid / 1000, 3)",
+        "exp(paid / 50)", "paid / amount", "2 * paid * 3 * (days >= 0)::INTEGER"}) {
+    for (const std::string& sql : ListTotalQueries(argument))
+      EXPECT_THAT(QueryWithOneLateBank(sql), IsEmpty()) << sql;
+  }
+  EXPECT_THAT(QueryWithOneLateBank("SELECT sum(paid * k), sum(amount) FROM t, range(2, 3) r(k)"), IsEmpty());
+  EXPECT_THAT(QueryWithOneLateBank("SELECT sum(2e0 * amount * days), sum(amount) FROM t"), IsEmpty());
+}
+
+TEST(DisclosureRulesTest, ANearlyConstantFunctionHidesNoContributor) {
+  for (const char* argument :
+       {"sign(days - 1000)", "floor(days / 1e4 + 5)", "(days / 1e4 + 5)::INTEGER * 2", "abs(days - 1000)",
+        "greatest(days, 5, 7)", "if(name = 'X', 200, 100)", "amount * if(name = 'X', 3, 2)",
+        "2 * amount * (1 + (name = 'X')::INTEGER)", "2 * amount * if(name <> 'X', 1, NULL)"}) {
+    // The cast adds a constant, which is refused below a subtotal.
+    std::vector<std::string> queries = ListTotalQueries(argument);
+    if (std::string_view(argument).starts_with("(days")) queries.resize(1);
+    for (const std::string& sql : queries) EXPECT_THAT(QueryWithOneLateBank(sql), IsEmpty()) << sql;
+  }
+}
+
+TEST(DisclosureRulesTest, ReleasesFunctionsThatAreConstantOrVaryAmongContributors) {
+  for (const char* argument :
+       {"amount::DOUBLE * paid * days", "round(amount * 0.3, 2)", "floor(loan_id / 7e0)",
+        "abs(amount - 1000)", "amount * if(day(opened) < 15, 0.35, 1)", "2 * amount * (1 + loan_id / 1e6)",
+        "exp(loan_id / -1e6)",
+        "amount * CASE WHEN name = 'X' THEN 5 WHEN day(opened) < 15 THEN 2 ELSE 3 END"}) {
+    for (const std::string& sql : ListTotalQueries(argument))
+      EXPECT_THAT(QueryWithOneLateBank(sql), testing::SizeIs(1)) << sql;
+  }
 }
 
 TEST(DisclosureRulesTest, RefusesOccurrencesThatDifferByAChosenContributor) {

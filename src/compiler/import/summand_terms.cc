@@ -1,0 +1,159 @@
+#include "compiler/import/summand_terms.h"
+
+#include <algorithm>
+#include <map>
+
+#include "plan/expression_traits.h"
+
+namespace tercet {
+namespace {
+
+using enum Function;
+
+bool IsDerived(const ExposedRows& rows, const ExpressionPtr& value) {
+  return value && Intersects(GetColumns(value), rows.derived_columns);
+}
+
+// `results` has the values that were visited, since definitions share their operands.
+ExpressionPtr RemoveNestedFactors(const ExpressionPtr& value, const Substitution& definitions,
+                                  std::map<ExpressionPtr, ExpressionPtr>& results) {
+  const auto [entry, is_new] = results.emplace(value, value);
+  ExpressionPtr& result = entry->second;
+  if (!is_new || !IsNumberType(value->type)) return result;
+  const Summand summand = ParseSummand(value, definitions);
+  if (!summand.value || !summand.conditions.empty()) return result;
+  if (summand.is_scaled) return result = RemoveNestedFactors(summand.value, definitions, results);
+  if (!IsCallOf(summand.value, {kMultiply, kDivide})) return result;
+  std::vector<ExpressionPtr> operands = summand.value->arguments;
+  for (ExpressionPtr& operand : operands) operand = RemoveNestedFactors(operand, definitions, results);
+  if (operands == summand.value->arguments) return result;
+  // Without a small factor, an exact product could overflow.
+  for (ExpressionPtr& operand : operands) operand = MakeCast(operand, kDoubleType);
+  return result = MakeFunction(summand.value->function, std::move(operands), kDoubleType);
+}
+
+bool IsProductOfColumns(const ExposedRows& rows, const Summand& term) {
+  std::vector<Summand> parts = TermCollector(rows, term).operands;
+  parts.push_back(term);
+  return std::ranges::all_of(parts, [&](const Summand& part) {
+    const auto reads_table = [&](const ExpressionPtr& factor) {
+      return IsDerived(rows, ParseSummand(factor, rows.definitions).value);
+    };
+    return IsColumn(part.value) ||
+           (IsCallOf(part.value, {kMultiply}) && std::ranges::all_of(part.value->arguments, reads_table));
+  });
+}
+
+}  // namespace
+
+TermCollector::TermCollector(const ExposedRows& rows, const Summand& summand) : rows_(rows) {
+  if (IsDerived(rows_, summand.value) && !IsColumn(summand.value)) CollectParts(summand, /*is_added=*/true);
+}
+
+void TermCollector::CollectOperand(const ExpressionPtr& operand, const std::vector<ExpressionPtr>& conditions,
+                                   bool is_added) {
+  const Summand summand = ParseSummand(operand, rows_.definitions, conditions);
+  if (!IsDerived(rows_, summand.value)) {
+    has_known_term |= is_added && !IsZero(operand) && !IsNullLiteral(operand);
+    // A condition on the table switches it.
+    if (IsDerived(rows_, operand) && IsNumberType(operand->type))
+      steps.push_back({.conditions = conditions, .value = operand});
+    return;
+  }
+  if (!IsNumberType(summand.value->type)) return;
+  (is_added ? terms : operands).push_back(summand);
+  if (visited_.insert(summand.value).second) CollectParts(summand, is_added);
+}
+
+void TermCollector::CollectParts(const Summand& summand, bool is_added) {
+  const ExpressionPtr& value = summand.value;
+  const std::vector<ExpressionPtr>& arguments = value->arguments;
+  std::vector<ExpressionPtr> conditions = summand.conditions;
+  const auto collect_branch = [&](const ExpressionPtr& condition, const ExpressionPtr& result) {
+    conditions.push_back(condition);
+    CollectOperand(result, conditions, is_added);
+    conditions.back() = MakePredicate(kNot, {MakePredicate(kCoalesce, {condition, MakeBoolean(false)})});
+  };
+  if (value->kind == ExpressionKind::kCase) {
+    const size_t part_count = terms.size() + operands.size();
+    for (size_t index = 0; index + 1 < arguments.size(); index += 2)
+      collect_branch(arguments[index], arguments[index + 1]);
+    CollectOperand(arguments.back(), conditions, is_added);
+    if (part_count == terms.size() + operands.size()) CollectStep(summand);  // no branch reads the table
+  } else if (IsCallOf(value, {kCoalesce})) {
+    for (const ExpressionPtr& argument : arguments)
+      collect_branch(MakePredicate(kIsNotNull, {argument}), argument);
+  } else if (IsCallOf(value, {kGreatest, kLeast}) && arguments.size() == 2) {
+    // A row that equals a constant limit hides no row beyond it.
+    const size_t first = GetColumns(arguments[0]).empty() ? 1 : 0;
+    const Function comparison = value->function == kGreatest ? kGreater : kLess;
+    collect_branch(MakePredicate(comparison, {arguments[first], arguments[1 - first]}), arguments[first]);
+    CollectOperand(arguments[1 - first], conditions, is_added);
+  } else if (IsCallOf(value, {kTry})) {
+    for (const ColumnId column : GetColumns(value))
+      CollectOperand(MakeColumn(FindColumn(rows_.plan, column)), conditions, /*is_added=*/false);
+    CollectStep(summand);
+  } else {
+    const bool is_linear = IsCallOf(value, {kAdd, kSubtract}) || value->kind == ExpressionKind::kCast;
+    for (const ExpressionPtr& argument : arguments)
+      CollectOperand(argument, conditions, is_added && is_linear);
+    CollectStep(summand);
+  }
+}
+
+void TermCollector::CollectStep(const Summand& summand) {
+  ExpressionPtr value = summand.value;
+  if (IsColumn(value) || !IsNumberType(value->type) ||
+      IsCallOf(value, {kAdd, kSubtract, kMultiply, kDivide, kSqrt, kCbrt, kLn, kLog, kLog2, kLog10}))
+    return;
+  if (IsCallOf(value, {kAbs})) {
+    // It is linear where the sign is constant. A column is compared with it like any other value.
+    const ExpressionPtr operand = ParseSummand(value->arguments[0], rows_.definitions).value;
+    if (operand && IsColumn(operand)) return;
+    const ExpressionPtr is_negative = MakePredicate(kLess, {value->arguments[0], MakeZero(value->type)});
+    value = MakeCast(is_negative, kBigintType);
+  }
+  steps.push_back({.conditions = summand.conditions, .value = value});
+}
+
+Summand RemoveFactors(const ExposedRows& rows, Summand summand) {
+  std::map<ExpressionPtr, ExpressionPtr> results;
+  while (summand.value) {
+    Summand inner = ParseSummand(summand.value, rows.definitions, summand.conditions);
+    if (!inner.is_scaled) {
+      inner = ParseSummand(RemoveNestedFactors(summand.value, rows.definitions, results), rows.definitions,
+                           summand.conditions);
+      if (inner.value == summand.value) break;
+    }
+    summand = {.conditions = inner.conditions, .value = inner.value, .is_scaled = true};
+  }
+  return summand;
+}
+
+std::vector<Summand> ListSimpleTerms(const ExposedRows& rows, const Summand& summand) {
+  std::vector<Summand> terms = TermCollector(rows, summand).terms;
+  terms.push_back(summand);
+  std::erase_if(terms, [&](const Summand& term) { return !TermCollector(rows, term).terms.empty(); });
+  for (Summand& term : terms) term = RemoveFactors(rows, term);
+  std::erase_if(terms, [&](const Summand& term) {
+    return !IsDerived(rows, term.value) || !IsNumberType(term.value->type);
+  });
+  return terms;
+}
+
+std::vector<Summand> ListCancellableColumns(const ExposedRows& rows, const std::vector<Summand>& terms) {
+  if (std::ranges::all_of(terms, [&](const Summand& term) { return IsProductOfColumns(rows, term); }))
+    return {};
+  std::vector<Summand> columns;
+  for (const Summand& term : terms) {
+    const TermCollector collector(rows, term);
+    for (const std::vector<Summand>& parts : {std::vector{term}, collector.terms, collector.operands}) {
+      for (const Summand& part : parts) {
+        if (IsColumn(part.value)) columns.push_back({.conditions = term.conditions, .value = part.value});
+      }
+    }
+  }
+  return columns;
+}
+
+}  // namespace tercet

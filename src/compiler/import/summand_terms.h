@@ -1,0 +1,51 @@
+// The parts of an aggregate's argument that a disclosure rule judges.
+//
+//   x + 2 * y * floor(z)      terms: x, 2 * y * floor(z)      operands: y, floor(z), z      steps: floor(z)
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "compiler/lineage/summand.h"
+
+namespace tercet {
+
+// The projections above `source`, which is the scan, or the last aggregate or union of its rows.
+struct ExposedRows {
+  PlanPtr plan;  // they also output their operands
+  PlanPtr source;
+  Substitution definitions;
+  ColumnSet derived_columns;  // those of `source`, and what is computed from them
+};
+
+// The parts of one summand that read the table.
+class TermCollector {
+ public:
+  TermCollector(const ExposedRows& rows, const Summand& summand);
+
+  std::vector<Summand> terms;     // which it adds or chooses among
+  std::vector<Summand> operands;  // of its other functions
+  std::vector<Summand> steps;     // results that can be equal for different operands
+  bool has_known_term = false;    // one that does not read the table
+
+ private:
+  void CollectOperand(const ExpressionPtr& operand, const std::vector<ExpressionPtr>& conditions,
+                      bool is_added);
+  void CollectParts(const Summand& summand, bool is_added);
+  void CollectStep(const Summand& summand);
+
+  const ExposedRows& rows_;
+  std::set<ExpressionPtr> visited_;  // definitions share their operands
+};
+
+// `summand` without any of its constant factors, also those within a product of columns.
+Summand RemoveFactors(const ExposedRows& rows, Summand summand);
+
+// The terms of `summand` that have no terms themselves, without their factors.
+std::vector<Summand> ListSimpleTerms(const ExposedRows& rows, const Summand& summand);
+
+// The numeric columns of the table that the results of ListSimpleTerms read, each under its term's
+// conditions. Empty if all `terms` are products of such columns, which cancel only as they are written.
+std::vector<Summand> ListCancellableColumns(const ExposedRows& rows, const std::vector<Summand>& terms);
+
+}  // namespace tercet
