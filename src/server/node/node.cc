@@ -17,6 +17,7 @@
 #include "server/node/worker.h"
 #include "server/storage/policy_store.h"
 #include "server/storage/replacement_store.h"
+#include "server/storage/withdrawn_keys.h"
 
 namespace tercet {
 namespace {
@@ -117,6 +118,9 @@ class RestartableNode : public Node {
       spdlog::info("event=party_replaced party={} successor={}", federation.replacement->replaced_party,
                    federation.replacement->successor);
     }
+    std::optional<WithdrawnKeyStore> withdrawn_keys;
+    if (options_.mirror != nullptr)
+      withdrawn_keys.emplace(config_.state_directory, *options_.file_system).ApplyKeys(federation);
     TransportOptions transport_options = MakeTransportOptions(config_, federation);
     transport_options.tap = options_.tap;
     transport_options.has_replaced_party = federation.replacement.has_value();
@@ -137,6 +141,8 @@ class RestartableNode : public Node {
     }
     const auto start = config_.role == Role::kCoordinator ? StartCoordinator : StartWorker;
     services_ = start(config_, federation, std::move(transport_options), options_, source);
+    // Only now, since an invalid retired CA would fail every later start.
+    if (withdrawn_keys) withdrawn_keys->StoreKeys(federation);
     spdlog::info("event=node_started role={} address={} version={} policy_hash={}", GetRoleName(config_.role),
                  config_.listen_address, TERCET_VERSION, federation.policy_hash);
   }

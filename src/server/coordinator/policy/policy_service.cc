@@ -413,10 +413,7 @@ std::set<std::string> PolicyService::ListOrganizations() const {
 
 void PolicyService::CheckPassiveFiles(const StandbyFiles& files) const {
   context_.log.ReadState([&](const LogState& state) {
-    const PolicyChanges& changes = state.GetPolicyChanges();
-    const PolicyDocument& selected =
-        *ListSelectedPolicies(changes, context_.organization, source_, running_).back();
-    CheckStandbyFiles(files, changes, context_.organization, selected.policy_hash, running_);
+    CheckStandbyFiles(files, state.GetPolicyChanges(), context_.organization, source_, running_);
   });
 }
 

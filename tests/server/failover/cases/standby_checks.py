@@ -1,10 +1,12 @@
 """What commands and sessions see of a coordinator that cannot serve."""
 
+import hashlib
 import re
 import select
 import shlex
 import shutil
 import socket
+import ssl
 import tomllib
 
 import psycopg
@@ -16,8 +18,10 @@ from standby_disks import (
     TIMEOUT_OPTION,
     TIMEOUT_SECONDS,
     occupy_port,
+    read_log,
     run_batch,
     start_pairs,
+    wait_for_exclusion,
     wait_for_pair,
 )
 from support import Federation, check_condition, check_success, is_refusal, wait_until
@@ -86,7 +90,7 @@ def case_doctor_checks_passive_coordinator(federation: Federation) -> None:
 
 
 def case_doctor_compares_passive_files(federation: Federation) -> None:
-    """`doctor` fails if the passive machine has another policy or CA, but not after a vote."""
+    """`doctor` fails if the passive machine has another policy, CA or revocation, but not after a vote."""
     start_pairs(federation)
     _, passive = wait_for_pair(federation)
     directory = federation.directory / "passive_machine"
@@ -114,8 +118,53 @@ def case_doctor_compares_passive_files(federation: Federation) -> None:
     certificate = tomllib.loads(policy)["organizations"]["c"]["ca_certificate"]
     policy_path.write_text(policy.replace(certificate, (federation.directory / "c/ca.crt").read_text()))
     wait_for_failed_check(federation, r"organizations\.c\.ca_certificate differs")
+    header = "[organizations.c]"
+    policy_path.write_text(policy.replace(header, f"{header}\nrevoked_certificates = ['{'0' * 64}']"))
+    wait_for_failed_check(federation, r"organizations\.c\.revoked_certificates differs")
     policy_path.write_text(policy)
     wait_for_pair(federation)
+
+
+def case_revocation_outlasts_takeover(federation: Federation) -> None:
+    """A key stays revoked after a takeover by a coordinator whose files lack the revocation."""
+    start_pairs(federation)
+    active, passive = wait_for_pair(federation)
+    directory = federation.state_directory / "b"
+    certificate = ssl.PEM_cert_to_DER_cert((directory / "user.crt").read_text())
+    check_success(federation.run_command("policy", "show", "-o", "active_machine"), "`policy show`")
+    policy_path = federation.directory / "active_machine/federation.toml"
+    fingerprint = hashlib.sha256(certificate).hexdigest()
+    header = "[organizations.b]"
+    policy_path.write_text(
+        policy_path.read_text().replace(header, f"{header}\nrevoked_certificates = ['{fingerprint}']")
+    )
+    config_path = federation.state_directory / f"{active}.toml"
+    setting = f"federation_file = '{policy_path}'"
+    config_path.write_text(re.sub(r"(?m)^federation_file.*$", setting, config_path.read_text()))
+
+    def wait_for_event(node: str, event: str, offset: int) -> None:
+        has_event = wait_until(lambda: f"event={event}" in read_log(federation, node)[offset:], TIMEOUT_SECONDS)
+        check_condition(has_event, f"{node} to log {event}", "a timeout")
+
+    def check_key_is_revoked(node: str) -> None:
+        offset = len(read_log(federation, node))
+        result = federation.run_command("snapshot", "list", "--timeout=5", organization="b")
+        has_refused = result.exit_code != 0 and "revoked" in read_log(federation, node)[offset:]
+        check_condition(has_refused, f"{node} to refuse the revoked key", result)
+
+    federation.control_nodes("kill", passive)
+    wait_for_exclusion(federation, passive)
+    offset = len(read_log(federation, active))
+    federation.control_nodes("restart", active)
+    wait_for_event(active, "node_started", offset)
+    check_key_is_revoked(active)
+    offset = len(read_log(federation, active))
+    federation.control_nodes("restart", passive)
+    wait_for_event(active, "mirror_current", offset)
+    offset = len(read_log(federation, passive))
+    federation.control_nodes("kill", active)
+    wait_for_event(passive, "node_started", offset)
+    check_key_is_revoked(passive)
 
 
 def case_doctor_reports_missing_voters(federation: Federation) -> None:

@@ -1,0 +1,26 @@
+// The revocations and retired CAs that either coordinator of an organization has enforced. The mirror copies
+// them, so a takeover by a coordinator with earlier member files readmits no key (format: docs/log.md).
+#pragma once
+
+#include <filesystem>
+
+#include "catalog/federation.h"
+#include "server/storage/checksummed_store.h"
+
+namespace tercet {
+
+class WithdrawnKeyStore {
+ public:
+  WithdrawnKeyStore(const std::filesystem::path& state_directory, FileSystem& file_system)
+      : store_(state_directory / "withdrawn_keys", file_system) {}
+
+  // Adds the stored revocations and retired CAs to `federation`, and replaces each CA that they retire.
+  void ApplyKeys(Federation& federation) const;
+  // Stores those of `federation`, to which ApplyKeys has been applied. Logs a failure of the disk.
+  void StoreKeys(const Federation& federation);
+
+ private:
+  ChecksummedStore store_;
+};
+
+}  // namespace tercet
