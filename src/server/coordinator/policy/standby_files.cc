@@ -40,10 +40,12 @@ StandbyFiles LoadStandbyFiles(const NodeConfig& config, const std::set<std::stri
   return files;
 }
 
-void CheckStandbyFiles(const StandbyFiles& files, const PolicyChanges& changes, const std::string& organization,
-                       const PolicySource& source, const PolicyDocument& running) {
-  const PolicySource passive_source{files.file_policy, std::make_shared<PolicyFile>("", files.file_policy.policy_hash),
-                            files.previous_file_hash};
+void CheckStandbyFiles(const StandbyFiles& files, const PolicyChanges& changes,
+                       const std::string& organization, const PolicySource& source,
+                       const PolicyDocument& running) {
+  const PolicySource passive_source{files.file_policy,
+                                    std::make_shared<PolicyFile>("", files.file_policy.policy_hash),
+                                    files.previous_file_hash};
   const PolicyDocument& selected =
       *ListSelectedPolicies(changes, organization, passive_source, files.start_policy).back();
   const PolicyDocument& expected = *ListSelectedPolicies(changes, organization, source, running).back();
@@ -57,8 +59,9 @@ void CheckStandbyFiles(const StandbyFiles& files, const PolicyChanges& changes, 
       MergeLocalOrganizations(selected, files.file_policy.organizations, [&](const std::string& name) {
         return files.member_files.contains(name) ? files.member_files.at(name) : Organization{.name = name};
       });
-  const auto active_members = MergeLocalOrganizations(expected, source.file_policy.organizations,
-                                                      std::bind_front(LoadMemberFile, source.file->GetDirectory()));
+  const auto active_members =
+      MergeLocalOrganizations(expected, source.file_policy.organizations,
+                              std::bind_front(LoadMemberFile, source.file->GetDirectory()));
   for (const auto& [name, member] : passive_members) {
     if (!running.organizations.contains(name)) continue;
     if (const auto key = FindDifferentKey(member, active_members.at(name), running.organizations.at(name))) {

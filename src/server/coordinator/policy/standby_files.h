@@ -24,9 +24,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StandbyFiles, file_policy, start_policy, prev
 // At the passive coordinator. Reads the member files of `organizations`.
 StandbyFiles LoadStandbyFiles(const NodeConfig& config, const std::set<std::string>& organizations);
 
-// Throws UserError, with the remedy, unless a coordinator of `organization` with `files` would end up with the
-// policy, CAs, addresses and revocations that `source` gives the active one, which runs `running`.
-void CheckStandbyFiles(const StandbyFiles& files, const PolicyChanges& changes, const std::string& organization,
-                       const PolicySource& source, const PolicyDocument& running);
+// Throws UserError, with the remedy, unless a coordinator of `organization` with `files` would end up with
+// the policy, CAs, addresses and revocations that `source` gives the active one, which runs `running`.
+void CheckStandbyFiles(const StandbyFiles& files, const PolicyChanges& changes,
+                       const std::string& organization, const PolicySource& source,
+                       const PolicyDocument& running);
 
 }  // namespace tercet

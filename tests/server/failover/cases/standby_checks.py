@@ -143,7 +143,9 @@ def case_revocation_outlasts_takeover(federation: Federation) -> None:
     config_path.write_text(re.sub(r"(?m)^federation_file.*$", setting, config_path.read_text()))
 
     def wait_for_event(node: str, event: str, offset: int) -> None:
-        has_event = wait_until(lambda: f"event={event}" in read_log(federation, node)[offset:], TIMEOUT_SECONDS)
+        has_event = wait_until(
+            lambda: f"event={event}" in read_log(federation, node)[offset:], TIMEOUT_SECONDS
+        )
         check_condition(has_event, f"{node} to log {event}", "a timeout")
 
     def check_key_is_revoked(node: str) -> None:
