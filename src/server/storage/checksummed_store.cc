@@ -33,6 +33,26 @@ bool IsIdentifier(std::string_view text) {
          });
 }
 
+// Excludes other operations on one key, so that no reader sees a value before it is durable.
+class ChecksummedStore::KeyLock {
+ public:
+  KeyLock(const ChecksummedStore& store, const std::string& key) : store_(store), key_(key) {
+    std::unique_lock lock(store_.key_mutex_);
+    store_.key_unlocked_.wait(lock, [&] { return store_.locked_keys_.insert(key_).second; });
+  }
+  ~KeyLock() {
+    const std::scoped_lock lock(store_.key_mutex_);
+    store_.locked_keys_.erase(key_);
+    store_.key_unlocked_.notify_all();
+  }
+  KeyLock(const KeyLock&) = delete;
+  KeyLock& operator=(const KeyLock&) = delete;
+
+ private:
+  const ChecksummedStore& store_;
+  const std::string& key_;
+};
+
 ChecksummedStore::ChecksummedStore(std::filesystem::path directory, FileSystem& file_system)
     : directory_(std::move(directory)), file_system_(file_system) {}
 
@@ -43,22 +63,22 @@ std::filesystem::path ChecksummedStore::GetPath(const std::string& key) const {
 
 void ChecksummedStore::WriteValue(const std::string& key, std::string_view value) {
   const std::string header = MakeHeader(key, value);
-  const std::scoped_lock lock(mutex_);
+  const KeyLock key_lock(*this, key);
+  const std::scoped_lock lock(write_mutex_);
   WriteFileAtomically(GetPath(key), std::array<std::string_view, 2>{header, value}, file_system_,
                       WriteMode::kTruncateOwnerOnly);
 }
 
 std::optional<std::string> ChecksummedStore::ReadValue(const std::string& key) const {
   const std::filesystem::path path = GetPath(key);
-  std::unique_lock lock(mutex_);
-  if (!file_system_.Exists(path)) return std::nullopt;
   std::string content;
   try {
+    const KeyLock key_lock(*this, key);
+    if (!file_system_.Exists(path)) return std::nullopt;
     content = file_system_.ReadFile(path);
   } catch (const CorruptFileError&) {
     content.clear();  // fails the checksum
   }
-  lock.unlock();
   std::string value = content.substr(content.find('\n') + 1);
   if (content.starts_with(MakeHeader(key, value))) return value;
   if (HasEncryptionHeader(content))
@@ -78,6 +98,12 @@ std::optional<std::string> ChecksummedStore::ReadRestorableValue(const std::stri
   }
 }
 
+bool ChecksummedStore::IsLargerThan(const std::string& key, uint64_t byte_count) const {
+  std::error_code error;
+  const uint64_t file_size = std::filesystem::file_size(GetPath(key), error);
+  return !error && file_size > byte_count;
+}
+
 std::vector<std::string> ChecksummedStore::ListKeys() const {
   std::vector<std::string> keys;
   for (const std::string& name : file_system_.ListDirectory(directory_)) {
@@ -88,12 +114,13 @@ std::vector<std::string> ChecksummedStore::ListKeys() const {
 }
 
 void ChecksummedStore::RemoveValue(const std::string& key) {
-  const std::scoped_lock lock(mutex_);
+  const KeyLock key_lock(*this, key);
+  const std::scoped_lock lock(write_mutex_);
   file_system_.Remove(GetPath(key));
 }
 
 void ChecksummedStore::RemoveTemporaryFiles() {
-  const std::scoped_lock lock(mutex_);
+  const std::scoped_lock lock(write_mutex_);
   for (const std::string& name : file_system_.ListDirectory(directory_)) {
     if (name.ends_with(".tmp")) file_system_.Remove(directory_ / name);
   }

@@ -1,9 +1,11 @@
 // A directory of small immutable values: segment lists, output shares and answers (format: docs/log.md).
 #pragma once
 
+#include <condition_variable>
 #include <filesystem>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -16,6 +18,7 @@ namespace tercet {
 bool IsIdentifier(std::string_view text);
 
 // Thread-safe. Methods throw EnvironmentError if the disk fails, and UserError if a key is no identifier.
+// A read that hangs delays only the operations on its key.
 class ChecksummedStore {
  public:
   explicit ChecksummedStore(std::filesystem::path directory, FileSystem& file_system = GetSystemFileSystem());
@@ -27,6 +30,8 @@ class ChecksummedStore {
   // For a value that can be restored from elsewhere: also std::nullopt if it is unreadable, which
   // `is_unreadable` then reports.
   std::optional<std::string> ReadRestorableValue(const std::string& key, bool* is_unreadable = nullptr) const;
+  // Whether the file of `key` exists and has more than `byte_count` bytes. Does not read it.
+  bool IsLargerThan(const std::string& key, uint64_t byte_count) const;
   // Sorted. Does not verify the values.
   std::vector<std::string> ListKeys() const;
   void RemoveValue(const std::string& key);
@@ -34,11 +39,16 @@ class ChecksummedStore {
   void RemoveTemporaryFiles();
 
  private:
+  class KeyLock;
+
   std::filesystem::path GetPath(const std::string& key) const;
 
   const std::filesystem::path directory_;
   FileSystem& file_system_;
-  mutable std::mutex mutex_;
+  std::mutex write_mutex_;  // locked after a KeyLock
+  mutable std::mutex key_mutex_;
+  mutable std::condition_variable key_unlocked_;
+  mutable std::set<std::string> locked_keys_;
 };
 
 }  // namespace tercet

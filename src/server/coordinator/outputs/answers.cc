@@ -294,9 +294,10 @@ void Answers::RerunOverflowedQueries() {
 std::optional<PackedAnswer> Answers::LoadAnswer(const LoggedBatch& batch, size_t query,
                                                 bool& has_disk_error) {
   const std::string key = MakeKey(batch, query);
-  std::unique_lock memory_lock(large_answer_mutex_);
+  std::unique_lock memory_lock(large_answer_mutex_, std::defer_lock);
+  if (store_.IsLargerThan(key, kLargeAnswerBytes)) memory_lock.lock();
   std::optional<std::string> bytes = store_.ReadRestorableValue(key, &has_disk_error);
-  if (!bytes || bytes->size() <= kLargeAnswerBytes) memory_lock.unlock();
+  if (!bytes && memory_lock.owns_lock()) memory_lock.unlock();
   if (bytes) {
     // A statement of its own frees the file's bytes before the rows are copied.
     const nlohmann::json body = DecodeBody(Payload(std::move(*bytes)));
