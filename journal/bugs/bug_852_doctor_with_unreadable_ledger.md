@@ -5,4 +5,4 @@
 - **Cause.** `doctor` took the read error for a difference and ended a working mirror session. Every new session failed on the same sector.
 - **Fix.** The repair reads by pages, and overwrites unreadable ones with the mirror's lines. `doctor` repairs the active ledger inside the current session. If that fails, or the ledger stays unreadable, it reports the cause and keeps the session.
 - **Test.** `unreadable_ledger.takeover_after_doctor`.
-- **Limit.** If a session ends for another reason while a page stays unreadable, no new one opens. `doctor` then fails with the read error.
+- **Sequel.** A new session still needed every page: [bug 917](bug_917_unreadable_ledger_page_stops_mirror.md).

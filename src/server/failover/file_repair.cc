@@ -16,6 +16,8 @@
 namespace tercet {
 namespace {
 
+constexpr uint64_t kBlockBytes = 4096;  // a page, which the kernel overwrites without reading it
+
 struct ByteRange {
   uint64_t begin = 0;
   uint64_t end = 0;
@@ -44,7 +46,6 @@ std::vector<ByteRange> ListDamagedRanges(std::string_view text) {
 
 // Fills `text`, which has the file's size, and returns the offsets of the unreadable blocks. Those are zeros.
 std::vector<uint64_t> ReadBlocks(const RandomAccessFile& file, std::span<char> text) {
-  constexpr uint64_t kBlockBytes = 4096;  // a page, which the kernel overwrites without reading it
   std::vector<uint64_t> unreadable_offsets;
   for (uint64_t offset = 0; offset < text.size(); offset += kBlockBytes) {
     const std::span<char> block = text.subspan(offset, std::min(kBlockBytes, text.size() - offset));
@@ -81,9 +82,10 @@ bool RepairLedger(const std::filesystem::path& path, std::string_view copy) {
   // The lines of such a block are unknown, so appending the missing ones could duplicate them.
   for (const uint64_t offset : unreadable_offsets) {
     if (text[offset] != '\0') continue;
-    throw EnvironmentError(
-        fmt::format("cannot read {} at offset {}, and the other coordinator's copy lacks those lines",
-                    path.string(), offset));
+    throw EnvironmentError(fmt::format(
+        "cannot read {} at offset {}, and the other coordinator's copy lacks those lines: stop this "
+        "coordinator, and replace its disk once the other is active",
+        path.string(), offset));
   }
   std::unordered_multiset<std::string_view> own_lines;
   for (const std::string_view line : SplitLines(text)) own_lines.insert(line);
@@ -97,6 +99,21 @@ bool RepairLedger(const std::filesystem::path& path, std::string_view copy) {
   }
   if (is_changed) file->Sync();
   return is_changed;
+}
+
+std::string ReadDamagedLedger(const std::filesystem::path& path, std::string_view copy) {
+  const auto file = OpenRawFile(path, O_RDONLY);
+  std::string text(file->GetSize(), '\0');
+  for (const uint64_t begin : ReadBlocks(*file, text)) {
+    const uint64_t end = std::min<uint64_t>(begin + kBlockBytes, text.size());
+    const uint64_t copy_end = std::clamp<uint64_t>(copy.size(), begin, end);
+    if (copy_end > begin) text.replace(begin, copy_end - begin, copy.substr(begin, copy_end - begin));
+    if (copy_end == end) continue;
+    // A line of its own, since zeros or the start of a line would pass for the result of a crash.
+    text.replace(copy_end, end - copy_end, end - copy_end, '?');
+    text[copy_end] = '\n';
+  }
+  return text;
 }
 
 }  // namespace tercet

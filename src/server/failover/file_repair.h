@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <string>
 #include <string_view>
 
 namespace tercet {
@@ -14,5 +15,9 @@ bool IsIntactValue(const std::filesystem::path& path);
 // and appends the intact lines of `copy` that are still missing. Returns whether the file has changed. Other
 // appends may proceed meanwhile. Throws EnvironmentError.
 bool RepairLedger(const std::filesystem::path& path, std::string_view copy);
+
+// The content of the ledger at `path`, which it does not change. An unreadable block gets the bytes that
+// `copy` has at its offsets, and beyond the end of `copy` a corrupt line. Throws EnvironmentError.
+std::string ReadDamagedLedger(const std::filesystem::path& path, std::string_view copy);
 
 }  // namespace tercet

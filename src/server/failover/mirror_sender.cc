@@ -17,6 +17,10 @@ constexpr uint64_t kMaxChunkBytes = uint64_t{64} << 20;
 constexpr uint64_t kMinBytesPerMillisecond = 5000;
 const std::string kLedgerRegistryPath = "ledger_registry/version1.value";
 
+bool IsUnreadable(const std::filesystem::path& path) {
+  return GetSystemFileSystem().Exists(path) && ComputeFileDigest(path).hash.empty();
+}
+
 }  // namespace
 
 MirrorSender::MirrorSender(Election& election, Leadership& leadership, std::filesystem::path state_directory)
@@ -98,14 +102,37 @@ bool MirrorSender::RepairOwnLedger(const Session& session, uint64_t copy_bytes) 
   return true;
 }
 
+void MirrorSender::SendDifferingLedger(Session& session, const FileDigest& copy) {
+  const std::string path(kLedgerFileName);
+  const std::filesystem::path own_path = state_directory_ / path;
+  bool is_repaired = false;
+  try {
+    is_repaired = RepairOwnLedger(session, copy.byte_count);
+  } catch (const EnvironmentError&) {
+    if (!IsUnreadable(own_path)) throw;
+  }
+  if (!IsUnreadable(own_path))
+    return SendFile(session, path, is_repaired && ComputeFileDigest(own_path, copy.byte_count) == copy);
+  const std::string copy_text = ReadMirroredFile(session, path, copy.byte_count);
+  const std::string text = ReadDamagedLedger(own_path, copy_text);
+  if (!text.starts_with(copy_text)) {
+    throw EnvironmentError(fmt::format(
+        "cannot read {}, and the other coordinator's copy has other lines: restart this coordinator",
+        own_path.string()));
+  }
+  for (uint64_t offset = copy_text.size(); offset < text.size(); offset += kMaxChunkBytes)
+    SendUpdate({.session_id = session.id, .path = path, .offset = offset},
+               text.substr(offset, kMaxChunkBytes));
+  spdlog::error("event=unreadable_ledger_mirrored path={}", own_path.string());
+  session.file_sizes[path] = text.size();
+  SendFile(session, path, /*is_append=*/true);
+}
+
 void MirrorSender::SendDifferingFile(Session& session, const std::string& path,
                                      const MirrorInventory& inventory) {
   const std::filesystem::path own_path = state_directory_ / path;
   const FileDigest& copy = inventory.files.at(path);
-  if (path == kLedgerFileName) {
-    const bool is_repaired = RepairOwnLedger(session, copy.byte_count);
-    return SendFile(session, path, is_repaired && ComputeFileDigest(own_path, copy.byte_count) == copy);
-  }
+  if (path == kLedgerFileName) return SendDifferingLedger(session, copy);
   if (!GetSystemFileSystem().Exists(own_path)) return SendFile(session, path, /*is_append=*/false);
   if (inventory.intact_values.contains(path) && !IsIntactValue(own_path)) {
     session.pending_paths.erase(path);
@@ -324,11 +351,11 @@ void MirrorSender::VerifyLedgers() {
   lock.lock();
   if (!session_ || session_->id != session_id) return;
   if (!is_ledger_equal) {
-    // No new session opens while this ledger cannot be read or repaired, so those errors keep the current
-    // one.
+    // A new session would gain nothing while this ledger cannot be read or repaired, so those errors keep the
+    // current one.
     const bool is_copy_complete = copy.byte_count == ledger_bytes;  // and may have grown since
     RepairOwnLedger(*session_, is_copy_complete ? session_->file_sizes[ledger_path] : copy.byte_count);
-    if (GetSystemFileSystem().Exists(own_path) && ComputeFileDigest(own_path).hash.empty()) {
+    if (IsUnreadable(own_path)) {
       throw EnvironmentError(
           fmt::format("cannot read {}: stop this coordinator, and replace its disk once {} is active",
                       own_path.string(), kVoterNames.at(election_.GetPeerIndex())));

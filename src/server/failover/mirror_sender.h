@@ -74,6 +74,9 @@ class MirrorSender {
   // complete.
   void SendWrite(const std::function<void(Session&, const StateVersion&)>& send);
   StateVersion AllocateVersion();
+  // Repairs the own ledger from `copy`, and sends what differs. If a block stays unreadable, the mirror gets
+  // the rest, since otherwise no takeover would be possible.
+  void SendDifferingLedger(Session& session, const FileDigest& copy);
   // RepairLedger with the first `copy_bytes` of the mirror's ledger.
   bool RepairOwnLedger(const Session& session, uint64_t copy_bytes);
   // A step of the initial copy. If only the passive coordinator's file is intact, it repairs this one's.
