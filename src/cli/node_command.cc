@@ -11,6 +11,7 @@
 #include "common/allocation_retry.h"
 #include "common/duckdb.h"
 #include "common/sync_journal.h"
+#include "server/encryption/encryption_heartbeats.h"
 #include "server/encryption/state_directory.h"
 #include "server/node/node.h"
 
@@ -55,7 +56,10 @@ void RunNode(const std::filesystem::path& config_path) {
   const NodeConfig config = LoadNodeConfig(config_path);
   SetLogfmtPattern(fmt::format("{}/{}", config.organization, config.name));
   RetrySmallAllocations();
-  EnableStateEncryption(config_path.parent_path(), config.state_directory);
+  {
+    const std::jthread heartbeats = StartEncryptionHeartbeats(config);
+    EnableStateEncryption(config_path.parent_path(), config.state_directory);
+  }
   const std::unique_ptr<Node> node = StartNodeWithRetries(config, signals);
   if (!node) return;
   int signal_number = 0;

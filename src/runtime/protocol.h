@@ -8,6 +8,8 @@ namespace tercet {
 // Updates of the states in records.h.
 inline constexpr MessageType kUpdateWorkerReport{.name = "runtime.worker_report",
                                                  .sender_roles = {Role::kWorker}};
+// The heartbeat of a worker that encrypts its stored files before it starts. It has no content.
+inline constexpr MessageType kReportEncryption{.name = "runtime.encrypting", .sender_roles = {Role::kWorker}};
 inline constexpr MessageType kUpdateWorkerAssignment{.name = "runtime.worker_assignment",
                                                      .sender_roles = {Role::kCoordinator}};
 inline constexpr MessageType kUpdateOrganizationReport{.name = "runtime.organization_report",

@@ -129,6 +129,12 @@ class RuntimeCoordinator::Implementation {
       const std::lock_guard lock(mutex_);
       return workers_.ApplyReport(request, request_pass);
     });
+    transport.RegisterHandler(kReportEncryption, [this, request_pass](const Request& request) {
+      const std::lock_guard lock(mutex_);
+      workers_.RecordEncryptionHeartbeat(request.peer.name);
+      request_pass();
+      return Message{};
+    });
     transport.RegisterHandler(kUpdateSchedule, [this, request_pass](const Request& request) {
       if (request.peer.organization != leader_name_)
         throw UserError("only " + leader_name_ + " schedules runs");

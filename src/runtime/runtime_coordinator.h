@@ -32,7 +32,9 @@ struct WorkerStatus {
   std::set<std::string> segments;  // IDs, as of the last heartbeat
   size_t local_run_count = 0;      // active runs; zero unless it is live
   size_t secret_run_count = 0;
-  std::string refusal;  // why it is not live although it sends heartbeats, with the remedy
+  std::string refusal;          // why it is not live although it sends heartbeats, with the remedy
+  bool lacks_data_key = false;  // that is the cause of `refusal`
+  int64_t join_unix_time = 0;   // of the first report that this coordinator got from the worker's process
 };
 
 // A section of a checkpoint at the worker with `address`.

@@ -12,6 +12,8 @@ namespace {
 
 // One failed update may be a broken connection to a live worker. The next one opens a new connection.
 constexpr size_t kUnreachableFailureCount = 2;
+constexpr const char* kMissingKeyRefusal =
+    "its encryption is disabled, so it gets no work; copy encryption/data_key.toml there, and restart it";
 
 size_t CountActiveRuns(const std::map<RunId, RunStatus>& runs) {
   return std::ranges::count_if(runs, [](const auto& run) { return IsActive(run.second.state); });
@@ -25,9 +27,7 @@ std::string DescribeRefusal(const nlohmann::json& fields) {
                        build_id.is_string() ? "version " + build_id.get<std::string>() : "an earlier version",
                        GetBuildId());
   }
-  if (GetStateEncryption() && !DecodeValue<bool>(fields.at(1)))
-    return "its encryption is disabled, so it gets no work; copy encryption/data_key.toml there, and restart "
-           "it";
+  if (GetStateEncryption() && !DecodeValue<bool>(fields.at(1))) return kMissingKeyRefusal;
   return "";
 }
 
@@ -37,24 +37,39 @@ Message WorkerRegistry::ApplyReport(const Request& request, const std::function<
   Worker& worker = workers_[request.peer.name];
   const nlohmann::json update = DecodeHeader(request.payload.GetBytes());
   if (const bool is_complete = update.at(0) == 0; is_complete && !update.at(2).is_null()) {
-    const std::string previous_refusal = std::exchange(worker.refusal, DescribeRefusal(update.at(2)));
-    if (!worker.refusal.empty()) {
-      if (worker.refusal != previous_refusal)
-        spdlog::warn("event=worker_refused worker={} cause={:?}", request.peer.name, worker.refusal);
-      worker.report = {};
-      worker.refusal_time = RuntimeClock::now();
+    if (const std::string refusal = DescribeRefusal(update.at(2)); !refusal.empty()) {
+      RefuseWorker(request.peer.name, refusal);
       on_change();
-      throw UserError(worker.refusal);
+      throw UserError(refusal);
     }
+    worker.refusal.clear();
   }
-  return worker.report.ApplyUpdate(update, on_change);
+  Message response = worker.report.ApplyUpdate(update, on_change);
+  const uint64_t incarnation = worker.report.GetState().id.incarnation;
+  if (std::exchange(worker.incarnation, incarnation) != incarnation)
+    worker.join_unix_time = std::time(nullptr);
+  return response;
+}
+
+void WorkerRegistry::RecordEncryptionHeartbeat(const std::string& name) {
+  RefuseWorker(name, "it is encrypting its stored files, and gets work after that; wait");
+}
+
+void WorkerRegistry::RefuseWorker(const std::string& name, const std::string& refusal) {
+  Worker& worker = workers_[name];
+  if (std::exchange(worker.refusal, refusal) != refusal)
+    spdlog::warn("event=worker_refused worker={} cause={:?}", name, refusal);
+  worker.report = {};
+  worker.refusal_time = RuntimeClock::now();
 }
 
 std::vector<WorkerStatus> WorkerRegistry::ListWorkers(RuntimeClock::time_point cutoff) const {
   std::vector<WorkerStatus> statuses;
   for (const auto& [name, worker] : workers_) {
-    if (!worker.refusal.empty() && worker.refusal_time >= cutoff)
-      statuses.push_back({.name = name, .refusal = worker.refusal});
+    if (!worker.refusal.empty() && worker.refusal_time >= cutoff) {
+      statuses.push_back(
+          {.name = name, .refusal = worker.refusal, .lacks_data_key = worker.refusal == kMissingKeyRefusal});
+    }
     if (!worker.report.HasState()) continue;
     const WorkerReport& report = worker.report.GetState();
     statuses.push_back({.name = name,
@@ -64,7 +79,8 @@ std::vector<WorkerStatus> WorkerRegistry::ListWorkers(RuntimeClock::time_point c
                         .memory_budget_bytes = report.memory_budget_bytes,
                         .disk_budget_bytes = report.disk_budget_bytes,
                         .avoids_secret_tasks = report.avoids_secret_tasks,
-                        .segments = report.segments});
+                        .segments = report.segments,
+                        .join_unix_time = worker.join_unix_time});
     if (!statuses.back().is_live) continue;
     for (const auto& [job_id, job] : report.jobs) {
       statuses.back().local_run_count += CountActiveRuns(job.local_runs);

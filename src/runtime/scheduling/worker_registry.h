@@ -24,6 +24,8 @@ class WorkerRegistry {
   // Throws UserError for a worker of another build, or one that does not encrypt its state although this
   // process does. Such a worker is not live.
   Message ApplyReport(const Request& request, const std::function<void()>& on_change);
+  // The worker is not live until its next complete report.
+  void RecordEncryptionHeartbeat(const std::string& name);
   std::vector<WorkerStatus> ListWorkers(RuntimeClock::time_point cutoff) const;
   // The job's active local runs on live workers.
   size_t CountLocalRuns(const std::string& job_id, RuntimeClock::time_point cutoff) const;
@@ -41,10 +43,13 @@ class WorkerRegistry {
     StateMirror<WorkerReport> report;
     std::shared_ptr<StatePublisher<WorkerAssignment>> publisher;
     bool is_live = false;
-    std::string refusal;  // of the last complete report
+    std::string refusal;  // of the last complete report or encryption heartbeat
     RuntimeClock::time_point refusal_time;
+    uint64_t incarnation = 0;
+    int64_t join_unix_time = 0;  // of `incarnation`
   };
 
+  void RefuseWorker(const std::string& name, const std::string& refusal);
   void UpdatePublisher(Worker& worker);
 
   Transport& transport_;

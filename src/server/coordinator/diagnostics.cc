@@ -10,6 +10,7 @@
 #include "common/threads.h"
 #include "server/api/node_report.h"
 #include "server/coordinator/outputs/release_history.h"
+#include "server/coordinator/snapshots/public_segments.h"
 #include "server/coordinator/workers/worker_address_check.h"
 #include "server/coordinator/workers/worker_links.h"
 
@@ -73,7 +74,8 @@ Diagnosis RunCheck(const std::string& subject, const std::function<std::string()
 }
 
 std::string DescribeMissingReplicas(const LoggedSnapshot& snapshot, uint64_t version,
-                                    const ReplicaHealth& health, size_t expected_count) {
+                                    const ReplicaHealth& health, size_t expected_count,
+                                    const std::vector<std::string>& refused_workers) {
   const std::string& snapshot_id = snapshot.record->snapshot_id;
   const std::string name = fmt::format("snapshot {} of {}", version, snapshot.record->table);
   if (health.lost_snapshot_ids.contains(snapshot_id)) {
@@ -81,6 +83,10 @@ std::string DescribeMissingReplicas(const LoggedSnapshot& snapshot, uint64_t ver
         "{} has lost a segment: add its files again, then run `tercet snapshot drop {}`; for --append or "
         "--replace, drop it first",
         name, version);
+  }
+  if (!refused_workers.empty()) {
+    return fmt::format("{} cannot be fully verified while no work goes to {}, for the cause above", name,
+                       fmt::join(refused_workers, ", "));
   }
   return fmt::format(
       "{} has a segment with {} of {} replicas: start the missing workers, or their replacements", name,
@@ -111,15 +117,56 @@ std::string VerifySnapshots(const CoordinatorContext& context, SnapshotReplicas&
                        expected_count, VerifyDomainSpread(health.domain_spread, expected_count),
                        unlogged_lists);
   }
+  std::vector<std::string> refused_workers;
+  for (const WorkerStatus& worker : replicas.GetWorkers().ListKnownWorkers()) {
+    if (!worker.refusal.empty()) refused_workers.push_back(worker.name);
+  }
   throw EnvironmentError(context.log.ReadState([&](const LogState& state) {
     std::vector<std::string> problems;
     for (const auto& [version, snapshot] : state.GetSnapshots()) {
       const auto count = health.replica_counts.find(snapshot.record->snapshot_id);
       if (count != health.replica_counts.end() && count->second < expected_count)
-        problems.push_back(DescribeMissingReplicas(snapshot, version, health, expected_count));
+        problems.push_back(
+            DescribeMissingReplicas(snapshot, version, health, expected_count, refused_workers));
     }
     return fmt::format("{}", fmt::join(problems, "; "));
   }));
+}
+
+// The large public tables that this organization supplies if, or since, it replaces their publisher.
+std::vector<LoggedSnapshot> ListStandbyCopies(const CoordinatorContext& context) {
+  const std::optional<PartyReplacement>& replacement = context.federation.replacement;
+  if (context.organization != (replacement ? replacement->successor : context.federation.standby_party))
+    return {};
+  return context.log.ReadState([&](const LogState& state) {
+    std::vector<LoggedSnapshot> snapshots;
+    for (const auto& [version, snapshot] : state.GetSnapshots()) {
+      if (!snapshot.is_dropped && !snapshot.record->public_rows && snapshot.record->public_segments &&
+          (replacement ? snapshot.owner == replacement->replaced_party
+                       : context.FindParty(snapshot.owner).has_value()))
+        snapshots.push_back(snapshot);
+    }
+    return snapshots;
+  });
+}
+
+// Call it after VerifySnapshots, which removes corrupt segments.
+std::string VerifyStandbyCopies(const CoordinatorContext& context, SnapshotReplicas& replicas,
+                                const std::vector<LoggedSnapshot>& snapshots) {
+  const std::vector<WorkerInventory> inventories = replicas.RefreshWorkers().CollectInventories();
+  for (const LoggedSnapshot& snapshot : snapshots) {
+    const std::string problem =
+        fmt::format("the copy of {} of {} is incomplete", snapshot.record->table, snapshot.owner);
+    bool is_complete = false;
+    try {
+      is_complete = FetchPublicSegments(context, snapshot, inventories);
+    } catch (const EnvironmentError& error) {
+      throw EnvironmentError(fmt::format("{}: {}", problem, error.what()));
+    }
+    if (!is_complete)
+      throw EnvironmentError(problem + ", and its publisher has lost a segment: run `tercet doctor` there");
+  }
+  return fmt::format("verified the copies of {} snapshots", snapshots.size());
 }
 
 // Nothing if no node encrypts its state. An unreachable worker has a diagnosis of its own.
@@ -136,6 +183,9 @@ std::optional<Diagnosis> DiagnoseEncryption(const CoordinatorContext& context,
     } catch (const std::runtime_error& error) {
       if (GetStateEncryption()) return Diagnosis{"encryption", false, error.what()};
     }
+  }
+  for (const WorkerStatus& worker : context.runtime.ListWorkers()) {
+    if (worker.lacks_data_key) plaintext_nodes.push_back(worker.name);
   }
   if (encrypted_nodes.empty()) return std::nullopt;
   if (plaintext_nodes.empty())
@@ -309,6 +359,9 @@ std::vector<Diagnosis> DiagnoseOrganization(const CoordinatorContext& context, S
   diagnoses.push_back(RunCheck(
       "stored log", [&] { return fmt::format("verified {} entries", context.log.AuditLog().index); }));
   diagnoses.push_back(RunCheck("snapshots", [&] { return VerifySnapshots(context, replicas); }));
+  if (const std::vector<LoggedSnapshot> copies = ListStandbyCopies(context); !copies.empty())
+    diagnoses.push_back(
+        RunCheck("public tables", [&] { return VerifyStandbyCopies(context, replicas, copies); }));
   if (context.FindParty(context.organization)) {
     diagnoses.push_back(RunCheck(
         "output shares", [&] { return fmt::format("verified {} outputs", output_shares.VerifyOutputs()); }));

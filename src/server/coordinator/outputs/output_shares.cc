@@ -213,6 +213,19 @@ size_t OutputShares::VerifyOutputs() {
   RunInParallel(
       outputs.size(), [&](size_t index) { LoadCommittedOutput(*outputs[index].batch, outputs[index].query); },
       kMaxConcurrentOutputs);
+  RunInParallel(
+      batches.size(),
+      [&](size_t index) {
+        if (!batches[index].is_purged) return;
+        for (const size_t query : batches[index].ListQueries(QueryOutcome::Kind::kCommitted)) {
+          try {
+            RepairErrorShares(batches[index], query);
+          } catch (const EnvironmentError& error) {
+            if (!IsWaitingForShares(error)) throw;  // a purge is the remedy for that wait
+          }
+        }
+      },
+      kMaxConcurrentOutputs);
   return outputs.size();
 }
 

@@ -60,7 +60,7 @@ class OutputShares {
   void RepairOutputs();
 
   // Verifies and repairs the shares of every committed output now, and returns their number. Throws
-  // otherwise.
+  // otherwise. Also repairs the shares of the error classes of purged outputs.
   size_t VerifyOutputs();
   // Keeps the shares of their error classes.
   void RemovePurgedOutputs();

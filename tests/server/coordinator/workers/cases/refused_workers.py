@@ -19,7 +19,20 @@ from feedback_support import (
     wait_for_event,
     write_policy,
 )
+from preloaded_library import compile_preload_prefix
 from support import EXECUTABLE, Federation, check_condition, check_rows, check_success, wait_until
+
+# The encryption of a stored file lasts while the file PAUSE_PATH exists.
+SLOW_ENCRYPTION_SOURCE = r"""
+#include <fcntl.h>
+#include <string.h>
+#include <unistd.h>
+int renameat(int, const char*, int, const char*);
+int rename(const char* source, const char* target) {
+  while (strstr(source, ".encrypting.tmp") && access("PAUSE_PATH", F_OK) == 0) usleep(50000);
+  return renameat(AT_FDCWD, source, AT_FDCWD, target);
+}
+"""
 
 
 @contextmanager
@@ -98,10 +111,40 @@ def case_party_with_only_refused_workers(federation: Federation) -> None:
     set_key(federation, federation.state_directory / "b")
     federation.control_nodes("restart", "b/coordinator")
     wait_for_event(federation, "b/coordinator", "worker_refused")
+    report = federation.run_command("doctor", organization="b").output
+    check_condition(re.search(r"encryption +FAILED +disabled on worker1", report), "a failed check", report)
+    check_condition(
+        "no work goes to worker1" in report and "0 of 1" not in report, "no report of lost replicas", report
+    )
     log_path = federation.state_directory / "a/coordinator.log"
     is_replaced = wait_until(lambda: "event=party_replaced" in log_path.read_text(), 18)
     check_condition(not is_replaced, "no replacement", log_path.read_text())
     federation.control_nodes("restart", "b/worker1")
+    check_rows(federation.run_query("total.sql"), TOTAL_ROWS)
+
+
+def case_party_with_encrypting_workers(federation: Federation) -> None:
+    """The party is not replaced while its only worker encrypts its files for longer than the timeout."""
+    pause_path = federation.directory / federation.write_file("pause", "")
+    source = SLOW_ENCRYPTION_SOURCE.replace("PAUSE_PATH", str(pause_path))
+    prefix = compile_preload_prefix(federation.directory, source)
+    options = [
+        f"--federation={write_policy(federation, 'abcde', STANDBY_KEYS)}",
+        "--workers=1",
+        "--threads=1",
+    ]
+    result = federation.run_command("dev", "up", *options, "--memory-mib=512", command_prefix=prefix)
+    check_success(result, "`dev up`")
+    load_loans(federation)
+    approve_report(federation, "total", TOTAL_SQL)
+    wait_for_event(federation, "e/coordinator", "standby_party_ready")
+    set_key(federation, federation.state_directory / "b")
+    federation.control_nodes("restart", "b/worker1")
+    log_path = federation.state_directory / "a/coordinator.log"
+    is_replaced = wait_until(lambda: "event=party_replaced" in log_path.read_text(), 22)
+    check_condition(not is_replaced, "no replacement", "the event party_replaced")
+    wait_for_diagnosis(federation, "worker worker1 +FAILED +it is encrypting")
+    pause_path.unlink()
     check_rows(federation.run_query("total.sql"), TOTAL_ROWS)
 
 
