@@ -24,8 +24,9 @@ void BatchTimeline::ExtendLane(Intervals& intervals, double time) const {
 }
 
 void BatchTimeline::SkipTo(double time) {
-  has_gap_ |= time > end_time_;
-  end_time_ = std::max(end_time_, time);
+  if (time <= end_time_) return;
+  ExtendLane(gap_intervals_, time);
+  end_time_ = time;
 }
 
 void BatchTimeline::LimitDuration(double seconds) {
@@ -35,6 +36,7 @@ void BatchTimeline::LimitDuration(double seconds) {
     if (!intervals.empty()) intervals.back().second = std::min(intervals.back().second, seconds);
   };
   truncate_lane(local_intervals_);
+  truncate_lane(gap_intervals_);
   for (StageLane& lane : stages_) truncate_lane(lane.intervals);
   for (auto& [reason, intervals] : waits_) truncate_lane(intervals);
   std::erase_if(waits_, [](const auto& wait) { return wait.second.empty(); });
@@ -47,7 +49,8 @@ void BatchTimeline::AddSample(double time, const BatchProgress& progress) {
     const StageProgress& stage = progress.stages[index];
     StageLane& lane = stages_[index];
     const bool has_advanced = CountCompletedTasks(stage) > CountCompletedTasks(lane.progress);
-    if (stage.running_task_count > 0 || (has_advanced && (!has_gap_ || lane.progress.running_task_count > 0)))
+    if (stage.running_task_count > 0 ||
+        (has_advanced && (gap_intervals_.empty() || lane.progress.running_task_count > 0)))
       ExtendLane(lane.intervals, time);
     lane.progress = stage;
   }
@@ -84,6 +87,10 @@ nlohmann::json BatchTimeline::ConvertToJson() const {
   }
   for (const auto& [reason, intervals] : waits_) {
     lanes.push_back({{"kind", "wait"}, {"name", reason}, {"intervals", intervals}});
+  }
+  if (!gap_intervals_.empty()) {
+    lanes.push_back(
+        {{"kind", "gap"}, {"name", "Not observed by this coordinator"}, {"intervals", gap_intervals_}});
   }
   return {{"start_time", start_time_}, {"seconds", end_time_ - start_time_}, {"lanes", std::move(lanes)}};
 }

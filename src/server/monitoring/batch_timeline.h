@@ -19,7 +19,7 @@ class BatchTimeline {
 
   explicit BatchTimeline(double start_time) : start_time_(start_time), end_time_(start_time) {}
 
-  // Attributes the period since the previous sample to nothing. From then on a stage gets an interval only
+  // Attributes the period since the previous sample to a gap. From then on a stage gets an interval only
   // once it is seen running, since its finished tasks may date from that period.
   void SkipTo(double time);
   // Discards what was observed more than `seconds` after the start.
@@ -34,8 +34,9 @@ class BatchTimeline {
   void FinishBatch(double time, bool is_complete);
 
   bool HasStages() const { return !stages_.empty(); }
-  // {"start_time", "seconds", "lanes"}. A lane has a "kind" ("cleartext", "secret" or "wait"), a "name", and
-  // "intervals" in seconds since the start. A stage's lane also has "task_count" and "finished_task_count".
+  // {"start_time", "seconds", "lanes"}. A lane has a "kind" ("cleartext", "secret", "wait" or "gap"), a
+  // "name", and "intervals" in seconds since the start. A stage's lane also has "task_count" and
+  // "finished_task_count".
   nlohmann::json ConvertToJson() const;
 
  private:
@@ -49,7 +50,7 @@ class BatchTimeline {
 
   double start_time_;
   double end_time_;
-  bool has_gap_ = false;
+  Intervals gap_intervals_;
   Intervals local_intervals_;
   std::vector<StageLane> stages_;
   std::map<std::string, Intervals> waits_;  // by reason

@@ -63,11 +63,9 @@ class DiagramBuilder {
                    FormatBytes(description.task_bytes * description.partition_count)},
                   inputs);
     }
-    AddNode("answer", query.feedback ? "Feedback" : "Answer",
-            query.feedback
-                ? std::vector<std::string>{"each owner opens its part", "no row at " + plan_.recipient}
-                : std::vector{"opened at " + plan_.recipient},
+    AddNode("answer", "Answer", {"opened at " + plan_.recipient},
             {stage_nodes.at(plan_.program.outputs[query.output].stage)});
+    if (query.feedback) MarkAsFeedback(nodes_, plan_.recipient);
     return std::move(nodes_);
   }
 
@@ -119,6 +117,11 @@ class DiagramBuilder {
 };
 
 }  // namespace
+
+void MarkAsFeedback(nlohmann::json& nodes, const std::string& recipient) {
+  nodes.back()["title"] = "Feedback";
+  nodes.back()["details"] = nlohmann::json::array({"each owner opens its part", "no row at " + recipient});
+}
 
 nlohmann::json BuildPlanDiagrams(const Federation& federation, const BatchPlan& plan) {
   nlohmann::json queries = nlohmann::json::object();

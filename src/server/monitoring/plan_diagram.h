@@ -13,4 +13,7 @@ namespace tercet {
 // earlier nodes.
 nlohmann::json BuildPlanDiagrams(const Federation& federation, const BatchPlan& plan);
 
+// Makes the last of a query's `nodes` that of a feedback report. The diagrams that 0.3.0 stored lack this.
+void MarkAsFeedback(nlohmann::json& nodes, const std::string& recipient);
+
 }  // namespace tercet

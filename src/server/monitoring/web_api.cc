@@ -7,6 +7,7 @@
 
 #include "net/access_token.h"
 #include "server/coordinator/diagnostics.h"
+#include "server/monitoring/plan_diagram.h"
 
 namespace tercet {
 namespace {
@@ -49,16 +50,35 @@ uint64_t GetListEnd(const HttpRequest& request) {
 
 nlohmann::json SummarizeBatch(const BatchStatus& status) {
   std::map<std::string, size_t> query_counts;
-  for (const QueryStatus& query : status.queries) ++query_counts[FormatQueryState(query.state)];
+  size_t partial_count = 0;
+  size_t stale_count = 0;
+  for (const QueryStatus& query : status.queries) {
+    ++query_counts[FormatQueryState(query.state)];
+    if (query.state != QueryState::kReleased) continue;
+    partial_count += query.absent_owners.empty() ? 0 : 1;
+    stale_count += query.stale_owners.empty() ? 0 : 1;
+  }
   return {{"batch_id", status.batch_id},     {"log_index", status.log_index},
           {"unix_time", status.unix_time},   {"query_counts", query_counts},
-          {"task_count", status.task_count}, {"finished_task_count", status.finished_task_count}};
+          {"task_count", status.task_count}, {"finished_task_count", status.finished_task_count},
+          {"partial_count", partial_count},  {"stale_count", stale_count}};
+}
+
+nlohmann::json DescribePlans(BatchHistory& history, const LoggedBatch& batch) {
+  nlohmann::json plans = nlohmann::json::parse(history.LoadPlanDiagrams(batch));
+  for (const BatchQuery& query : batch.record->queries) {
+    if (!query.feedback_recipients.empty() && plans.at("queries").contains(query.name))
+      MarkAsFeedback(plans["queries"][query.name].at("nodes"), batch.record->recipient);
+  }
+  return plans;
 }
 
 }  // namespace
 
-WebApi::WebApi(WebSources sources)
-    : sources_(std::move(sources)), history_(sources_.context, sources_.executor, sources_.status_service) {}
+WebApi::WebApi(const NodeConfig& config, WebSources sources)
+    : sources_(std::move(sources)),
+      history_(sources_.context, sources_.executor, sources_.status_service),
+      peer_page_(config, sources_.context.federation, sources_.context.transport) {}
 
 HttpResponse WebApi::HandleRequest(const HttpRequest& request) {
   Peer user;
@@ -78,8 +98,7 @@ HttpResponse WebApi::HandleRequest(const HttpRequest& request) {
     return std::move(*batch);
   };
   if (request.path == "/api/batch") return MakeJsonResponse(DescribeBatch(get_batch()));
-  if (request.path == "/api/plan")
-    return {.content_type = std::string(kJsonType), .body = history_.LoadPlanDiagrams(get_batch())};
+  if (request.path == "/api/plan") return MakeJsonResponse(DescribePlans(history_, get_batch()));
   if (request.path == "/api/sql") {
     const LoggedBatch batch = get_batch();
     return MakeJsonResponse(
@@ -97,6 +116,7 @@ nlohmann::json WebApi::DescribeOrganization(const Peer& user, uint64_t end_log_i
                            {"role", GetRoleName(user.role)},
                            {"computing_parties", context.federation.computing_parties},
                            {"problem", nullptr},
+                           {"other_coordinator_url", peer_page_.GetUrl()},
                            {"workers", nlohmann::json::array()},
                            {"batches", nlohmann::json::array()}};
   try {
@@ -107,6 +127,7 @@ nlohmann::json WebApi::DescribeOrganization(const Peer& user, uint64_t end_log_i
   for (const WorkerStatus& worker : sources_.ledger_registry.ListKnownWorkers()) {
     result["workers"].push_back({{"name", worker.name},
                                  {"is_live", worker.is_live},
+                                 {"refusal", worker.refusal},
                                  {"local_task_count", worker.local_run_count},
                                  {"secret_task_count", worker.secret_run_count}});
   }
@@ -123,7 +144,9 @@ nlohmann::json WebApi::DescribeOrganization(const Peer& user, uint64_t end_log_i
 }
 
 nlohmann::json WebApi::DescribeBatch(const LoggedBatch& batch) const {
-  nlohmann::json result = sources_.status_service.DescribeBatch(batch);
+  const BatchStatus status = sources_.status_service.DescribeBatch(batch);
+  nlohmann::json result = SummarizeBatch(status);
+  result.update(nlohmann::json(status));
   result["timeline"] = history_.LoadTimeline(batch);
   return result;
 }
@@ -149,7 +172,15 @@ nlohmann::json WebApi::DescribeEgress(const LoggedBatch& batch) const {
   for (const MissingLedger& ledger : sources_.ledger_registry.ListMissingLedgers(report.unreachable_nodes)) {
     if (ledger.last_log_index >= batch.log_index) missing_nodes.insert(ledger.node);
   }
-  return {{"rows", std::move(rows)}, {"unreachable_nodes", missing_nodes}};
+  // A ledger loses counts only when its process ends.
+  const bool has_restarted_node =
+      start_unix_time_ > batch.unix_time ||
+      std::ranges::any_of(sources_.context.runtime.ListWorkers(), [&](const WorkerStatus& worker) {
+        return worker.join_unix_time > batch.unix_time;
+      });
+  return {{"rows", std::move(rows)},
+          {"unreachable_nodes", missing_nodes},
+          {"has_restarted_node", has_restarted_node}};
 }
 
 }  // namespace tercet

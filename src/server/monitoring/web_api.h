@@ -8,6 +8,7 @@
 #include "server/coordinator/audit/ledger_registry.h"
 #include "server/monitoring/batch_history.h"
 #include "server/monitoring/http_server.h"
+#include "server/monitoring/peer_web_page.h"
 
 namespace tercet {
 
@@ -23,7 +24,7 @@ struct WebSources {
 // Thread-safe.
 class WebApi {
  public:
-  explicit WebApi(WebSources sources);
+  WebApi(const NodeConfig& config, WebSources sources);
 
   // Serves the paths below /api/ to the holder of an access token of this organization.
   HttpResponse HandleRequest(const HttpRequest& request);
@@ -34,7 +35,9 @@ class WebApi {
   nlohmann::json DescribeEgress(const LoggedBatch& batch) const;
 
   const WebSources sources_;
+  const int64_t start_unix_time_ = std::time(nullptr);
   BatchHistory history_;
+  PeerWebPage peer_page_;
 };
 
 }  // namespace tercet

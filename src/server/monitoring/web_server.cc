@@ -41,8 +41,8 @@ Credentials LoadWebCredentials(const NodeConfig& config, const std::string& host
 
 }  // namespace
 
-WebServer::WebServer(const NodeConfig& config, WebSources sources) : api_(std::move(sources)) {
-  const Address address{ParseAddress(config.coordinator_address).host,
+WebServer::WebServer(const NodeConfig& config, const WebSources& sources) : api_(config, sources) {
+  const Address address{GetCoordinatorHost(config, sources.context.federation, config.is_standby),
                         ParseAddress(config.web_listen_address).port};
   try {
     const Credentials credentials = LoadWebCredentials(config, address.host);

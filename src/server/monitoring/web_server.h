@@ -14,7 +14,7 @@ class WebServer {
   // Requires config.web_listen_address. Without config.web_credentials it creates a self-signed certificate
   // in the state directory. Throws UserError if the credentials are invalid. A failure to bind is only
   // logged, since monitoring must not stop a node.
-  WebServer(const NodeConfig& config, WebSources sources);
+  WebServer(const NodeConfig& config, const WebSources& sources);
 
   // For `tercet doctor`: the page's URL and certificate fingerprint, or why it is not served.
   const Diagnosis& GetDiagnosis() const { return diagnosis_; }

@@ -16,6 +16,7 @@
 #include "server/failover/mirrored_files.h"
 #include "server/failover/standby_checks.h"
 #include "server/monitoring/metrics_service.h"
+#include "server/monitoring/peer_web_page.h"
 #include "server/storage/policy_store.h"
 
 namespace tercet {
@@ -75,6 +76,7 @@ class VotingNode : public Node {
     } else {
       StoreFilePolicy(config, federation_);
       receiver_ = std::make_unique<MirrorReceiver>(transport_, voter_, disk_, config.state_directory);
+      ServeWebAddress(transport_, config_);
       ServeMethod(transport_, kCheckStart,
                   [this](uint64_t replica_count) { return CheckStart(replica_count); });
       ServeMethod(transport_, kLoadStandbyFiles, [this](const std::set<std::string>& organizations) {

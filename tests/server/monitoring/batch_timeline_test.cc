@@ -51,6 +51,18 @@ TEST(BatchTimelineTest, DrawsNoStageThatFinishedBeforeARestart) {
   EXPECT_EQ(lanes[1]["intervals"], Json::parse("[[11, 13]]"));
 }
 
+TEST(BatchTimelineTest, MarksThePeriodsWithoutSamples) {
+  BatchTimeline timeline(100);
+  timeline.SkipTo(114);
+  timeline.AddSample(120, {.waiting_for = {"north"}});
+  timeline.SkipTo(120);
+  timeline.SkipTo(130);
+  timeline.LimitDuration(25);
+  EXPECT_EQ(timeline.ConvertToJson()["lanes"], Json::parse(R"([
+      {"kind": "wait", "name": "north", "intervals": [[14, 20]]},
+      {"kind": "gap", "name": "Not observed by this coordinator", "intervals": [[0, 14], [20, 25]]}])"));
+}
+
 TEST(BatchTimelineTest, EndsWhenTheBatchDidIfThatIsLearnedLate) {
   BatchTimeline timeline(100);
   timeline.AddSample(110, {.waiting_for = {"north"}});

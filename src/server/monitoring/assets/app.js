@@ -1,5 +1,5 @@
 // Signs the user in, and polls the coordinator. The URL's fragment holds the selected batch and query.
-import { createNote, renderIfChanged } from "./dom.js";
+import { createElement, createNote, removeCallError, renderIfChanged } from "./dom.js";
 import { createPlan } from "./plan.js";
 import { createTimeline } from "./timeline.js";
 import { createBatchList, createEgressTable, createQueryList, createSummary, createWorkerList } from "./views.js";
@@ -15,6 +15,7 @@ let refreshTimer;
 let refreshCount = 0;
 let shownBatchId;
 let shownQueryName;
+let lastResponse; // {time, otherCoordinatorUrl}
 
 class ApiError extends Error {
   constructor(status, message) {
@@ -48,7 +49,24 @@ function catchRefusal(promise) {
 
 function showProblem(text) {
   getElement("problem").hidden = !text;
-  getElement("problem").textContent = text ?? "";
+  getElement("problem").textContent = removeCallError(text ?? "");
+  getElement("problem").title = text ?? "";
+}
+
+function createOutageNotice({ time, href }) {
+  return [
+    `What this page shows dates from ${new Date(time).toLocaleString()}.`,
+    ...(href ? [" If the other coordinator has taken over, continue at ", createElement("a", { href }, href.split("#")[0])] : []),
+  ];
+}
+
+// The other coordinator's page is another origin, which this one may not read, so the user follows a link.
+function showOutage(isShown) {
+  getElement("outage").hidden = !isShown;
+  getElement("dashboard").classList.toggle("outdated", isShown);
+  if (!isShown) return;
+  const { time, otherCoordinatorUrl: url } = lastResponse;
+  renderIfChanged("outage", { time, href: url && url + location.hash }, createOutageNotice);
 }
 
 function showSignIn(isShown) {
@@ -83,9 +101,10 @@ async function refreshPlan({ batch_id: batchId, timeline }, query, isCurrent) {
   renderIfChanged("plan", { name: query.name, error: query.error ?? plans.refusal, sql, plan }, createPlan);
 }
 
-async function refreshEgress(batchId, isCurrent) {
+async function refreshEgress({ batch_id: batchId, queries }, isCurrent) {
+  const isOpen = queries.some((query) => query.state === "running" || (query.state === "released" && query.feedback_recipients.length > 0));
   const egress = await catchRefusal(fetchJson("egress", { batch: batchId }));
-  if (isCurrent()) renderIfChanged("egress", egress, createEgressTable);
+  if (isCurrent()) renderIfChanged("egress", { ...egress, isOpen }, createEgressTable);
 }
 
 // A response is dropped unless `isCurrent()`: the user may have selected something else in the meantime.
@@ -95,6 +114,8 @@ async function refreshDashboard(isCurrent) {
   const organization = await fetchJson("organization", page);
   const batchId = selection.get("batch") ?? organization.batches[0]?.batch_id;
   if (!isCurrent()) return;
+  lastResponse = { time: Date.now(), otherCoordinatorUrl: organization.other_coordinator_url };
+  showOutage(false);
   showSignIn(false);
   renderOrganization(organization, batchId, page);
   if (batchId !== undefined) {
@@ -108,7 +129,7 @@ async function refreshDashboard(isCurrent) {
     renderIfChanged("summary", batch, createSummary);
     renderIfChanged("queries", { batchId, queries: batch.queries, selectedName: query.name, page }, createQueryList);
     getElement("batch").hidden = getElement("queries").hidden = false;
-    await Promise.all([refreshPlan(batch, query, isCurrent), refreshEgress(batchId, isCurrent)]);
+    await Promise.all([refreshPlan(batch, query, isCurrent), refreshEgress(batch, isCurrent)]);
   }
   if (isCurrent()) showProblem(organization.problem);
 }
@@ -128,6 +149,7 @@ async function refreshPage() {
   } catch (error) {
     if (!isCurrent()) return;
     if (error.status === 401) sessionStorage.removeItem(TOKEN_KEY);
+    showOutage(lastResponse !== undefined && !(error instanceof ApiError));
     showProblem(error instanceof ApiError ? error.message : `The coordinator does not respond (${error.message})`);
   }
   if (isCurrent()) refreshTimer = setTimeout(refreshPage, REFRESH_INTERVAL_MS);

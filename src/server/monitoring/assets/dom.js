@@ -21,11 +21,20 @@ export function createNote(text) {
 const renderedData = new Map();
 
 // Replaces the element's children only if `data` changed, so that a refresh keeps selections and scroll offsets.
+// A link keeps the keyboard focus.
 export function renderIfChanged(id, data, createChildren) {
   const text = JSON.stringify(data);
   if (renderedData.get(id) === text) return;
   renderedData.set(id, text);
-  document.getElementById(id).replaceChildren(...[createChildren(data)].flat().filter((child) => child !== null));
+  const element = document.getElementById(id);
+  const focusedHref = element.contains(document.activeElement) ? document.activeElement.href : undefined;
+  element.replaceChildren(...[createChildren(data)].flat().filter((child) => child !== null));
+  [...element.querySelectorAll("a")].find((link) => link.href === focusedHref)?.focus({ preventScroll: true });
+}
+
+// What a batch or the log waits for, without the error of the last call, which changes during one outage.
+export function removeCallError(reason) {
+  return reason.replace(/ \((call to .*|no response)\)$/s, "");
 }
 
 export function formatBytes(byteCount) {

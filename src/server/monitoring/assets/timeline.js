@@ -1,9 +1,10 @@
 // Draws the lanes of BatchTimeline::ConvertToJson.
-import { createElement, createNote, formatDuration } from "./dom.js";
+import { createElement, createNote, formatDuration, removeCallError } from "./dom.js";
 
 const TICK_SECONDS = [0.1, 0.2, 0.5, 1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 1800, 3600];
 const MAX_TICK_COUNT = 10;
 const MAX_WAIT_LANE_COUNT = 4;
+const MIN_WAIT_SECONDS = 0.05; // a shorter one is rounded to 0 s
 
 function sumSeconds(lane) {
   return lane.intervals.reduce((sum, [start, end]) => sum + end - start, 0);
@@ -44,12 +45,22 @@ function createLane(lane, totalSeconds) {
   );
 }
 
-function mergeStageLanes(lanes) {
+function mergeIntervals(lanes) {
   const intervals = [];
   for (const [start, end] of lanes.flatMap((lane) => lane.intervals).sort((a, b) => a[0] - b[0])) {
     if (intervals.length === 0 || intervals.at(-1)[1] < start) intervals.push([start, end]);
     intervals.at(-1)[1] = Math.max(intervals.at(-1)[1], end);
   }
+  return intervals;
+}
+
+function mergeWaitLanes(lanes) {
+  const lanesByName = Map.groupBy(lanes, (lane) => removeCallError(lane.name));
+  return [...lanesByName].map(([name, group]) => ({ kind: "wait", name, intervals: mergeIntervals(group) }));
+}
+
+function mergeStageLanes(lanes) {
+  const intervals = mergeIntervals(lanes);
   const sumField = (field) => lanes.reduce((sum, lane) => sum + lane[field], 0);
   const counts = { task_count: sumField("task_count"), finished_task_count: sumField("finished_task_count") };
   return { kind: "secret", name: `All ${lanes.length} secret stages`, intervals, ...counts };
@@ -62,7 +73,11 @@ export function createTimeline({ timeline, stageNames }) {
   const listLanes = (kind) => timeline.lanes.filter((lane) => lane.kind === kind);
   const stages = listLanes("secret");
   const lanes = [
-    ...listLanes("wait").sort((a, b) => sumSeconds(b) - sumSeconds(a)).slice(0, MAX_WAIT_LANE_COUNT),
+    ...listLanes("gap"),
+    ...mergeWaitLanes(listLanes("wait"))
+      .filter((lane) => sumSeconds(lane) >= MIN_WAIT_SECONDS)
+      .sort((a, b) => sumSeconds(b) - sumSeconds(a))
+      .slice(0, MAX_WAIT_LANE_COUNT),
     ...listLanes("cleartext"),
     ...(stages.length > 1 ? [mergeStageLanes(stages)] : []),
     ...stages.filter((lane) => stageNames.includes(lane.name)),

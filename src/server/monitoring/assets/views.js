@@ -1,8 +1,7 @@
 // The lists and tables of the page, from the JSON of WebApi.
-import { createElement, createNote, formatBytes, formatDuration } from "./dom.js";
+import { createElement, createNote, formatBytes, formatDuration, removeCallError } from "./dom.js";
 
-// The first state that any query has stands for its batch.
-const STATE_PRIORITY = ["running", "failed", "refused", "cancelled", "released"];
+const QUERY_STATES = ["running", "failed", "refused", "cancelled", "released"];
 const EGRESS_CLASSES = {
   annotated_column: { name: "Annotated column", kind: "hybrid" },
   shares: { name: "Secret shares", kind: "secret" },
@@ -12,6 +11,15 @@ const EGRESS_CLASSES = {
 
 function createBadge(state, text = state) {
   return createElement("span", { class: `badge ${state}` }, text);
+}
+
+// One badge for each state, and for the released answers that omit an owner, or have its earlier data.
+function createStateBadges({ query_counts: counts, partial_count: partialCount, stale_count: staleCount }) {
+  return [
+    ...QUERY_STATES.filter((state) => counts[state]).map((state) => createBadge(state, `${counts[state]} ${state}`)),
+    partialCount ? createBadge("partial", `${partialCount} partial`) : null,
+    staleCount ? createBadge("partial", `${staleCount} stale`) : null,
+  ];
 }
 
 function createLink(selection, isSelected, ...children) {
@@ -28,14 +36,13 @@ export function createBatchList({ batches, hasOlder, hasProblem, selectedId, pag
   return [
     page.before ? createLink({}, false, "Newest batches") : null,
     ...batches.flatMap((batch, index) => {
-      const state = STATE_PRIORITY.find((name) => batch.query_counts[name]);
       return [
         formatDate(batch) === formatDate(batches[index - 1]) ? null : createNote(formatDate(batch)),
         createLink(
           { batch: batch.batch_id, ...page },
           batch.batch_id === selectedId,
           createElement("span", { title: batch.batch_id }, batch.batch_id),
-          createBadge(state, `${batch.query_counts[state]} ${state}`),
+          createElement("span", { class: "badges" }, createStateBadges(batch)),
         ),
       ];
     }),
@@ -45,16 +52,17 @@ export function createBatchList({ batches, hasOlder, hasProblem, selectedId, pag
 
 export function createWorkerList(workers) {
   if (workers.length === 0) return createNote("No worker has contacted the coordinator.");
-  return workers.map((worker) =>
+  return workers.flatMap((worker) => [
     createElement(
       "div",
       { class: "row" },
       createElement("span", {}, worker.name),
       worker.is_live
         ? createElement("span", { class: "note" }, `${worker.local_task_count} local, ${worker.secret_task_count} secret`)
-        : createBadge("failed", "missing"),
+        : createBadge("failed", worker.refusal ? "gets no work" : "missing"),
     ),
-  );
+    worker.refusal ? createNote(worker.refusal) : null,
+  ]);
 }
 
 function createFigure(label, value) {
@@ -68,10 +76,10 @@ function formatInputDates(datesByOwner, versionsByOwner) {
 }
 
 export function createSummary(batch) {
-  const countQueries = (state) => batch.queries.filter((query) => query.state === state).length;
-  const isRunning = countQueries("running") > 0;
+  const isRunning = batch.query_counts.running > 0;
+  const waits = [...new Set(batch.waiting_for.map(removeCallError))];
   return [
-    createElement("h1", {}, batch.batch_id, STATE_PRIORITY.filter(countQueries).map((state) => createBadge(state, `${countQueries(state)} ${state}`))),
+    createElement("h1", {}, batch.batch_id, createStateBadges(batch)),
     createElement(
       "dl",
       {},
@@ -86,7 +94,7 @@ export function createSummary(batch) {
     ),
     isRunning ? createProgressBar(batch) : null,
     ...batch.warnings.map((warning) => createElement("p", { class: "alert" }, `Warning: ${warning}`)),
-    batch.waiting_for.length ? createElement("p", { id: "waiting", class: "alert" }, `Waiting for ${batch.waiting_for.join("; ")}`) : null,
+    waits.length ? createElement("p", { id: "waiting", class: "alert", title: batch.waiting_for.join("\n") }, `Waiting for ${waits.join("; ")}`) : null,
   ];
 }
 
@@ -96,19 +104,23 @@ export function createQueryList({ batchId, queries, selectedName, page }) {
   );
 }
 
-export function createEgressTable({ rows, unreachable_nodes: unreachableNodes, refusal }) {
+// With `isOpen`, the batch runs, or has feedback parts that owners may yet fetch.
+export function createEgressTable({ rows, unreachable_nodes: unreachableNodes, has_restarted_node: hasRestartedNode, refusal, isOpen }) {
   if (refusal) return createNote(refusal);
+  const zeroText = hasRestartedNode || unreachableNodes.length ? "none counted" : isOpen ? "not sent yet" : "not sent";
   const createRow = (tag, cells) => createElement("tr", {}, cells.map((cell) => createElement(tag, {}, cell)));
   const dataRows = Object.entries(EGRESS_CLASSES).flatMap(([egressClass, { name, kind }]) =>
     rows
       .filter((row) => row.class === egressClass)
-      .map((row) => createRow("td", [createElement("span", { class: `marker ${kind}` }, name), row.recipient, row.rule, row.bytes > 0 ? formatBytes(row.bytes) : "none counted"])),
+      .map((row) => createRow("td", [createElement("span", { class: `marker ${kind}` }, name), row.recipient, row.rule, row.bytes > 0 ? formatBytes(row.bytes) : zeroText])),
   );
   const hasUncountedRow = rows.some((row) => row.class in EGRESS_CLASSES && row.bytes === 0);
   return [
     dataRows.length ? createElement("table", {}, createRow("th", ["Content", "To", "Permitted by", "Size"]), dataRows) : null,
     dataRows.length || unreachableNodes.length ? null : createNote("Nothing has left for this batch."),
-    hasUncountedRow ? createNote("Permitted content may have left although none is counted: a crash loses the last second's counts.") : null,
+    hasUncountedRow && hasRestartedNode
+      ? createNote("A node has restarted since this batch began. If it crashed, the counts of its last second are missing.")
+      : null,
     unreachableNodes.length ? createElement("p", { class: "alert" }, `The ledger of ${unreachableNodes.join(", ")} is missing from these sums.`) : null,
   ];
 }
