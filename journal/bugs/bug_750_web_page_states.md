@@ -13,5 +13,5 @@ Found by an independent test of the web page, by a model.
 | The stored diagram of a feedback report still named the office ([749](bug_749_feedback_drawn_as_answer.md)) | 0.3.0 stored that text | The API corrects it |
 | Lost keyboard focus, waits of 0 s, an overflowing header, a contrast of 3.8:1 | | The focus is restored; such waits are omitted; the header wraps; badges have 4.5:1 |
 
-- **Tests.** `tests/e2e/test_web_page_states.py` in Chromium, and `BatchTimelineTest.MarksThePeriodsWithoutSamples`. The standby's host, the stored diagram and the badges of partial and stale answers have none.
+- **Tests.** `tests/e2e/test_web_page_states.py` in Chromium, and `BatchTimelineTest.MarksThePeriodsWithoutSamples`. The standby's host, the stored diagram and the badge of stale answers have none.
 - **Cost.** One call every 2 s between an organization's coordinators. A restart is recognized by the log's time, in whole seconds of the sequencer's clock.

@@ -164,3 +164,12 @@ def test_page_follows_a_takeover(tercet, federation, postgres_url, browser):
     for element_id in ("problem", "waiting", "timeline"):
         text = read_text(browser, element_id)
         assert text.count("sequencer at office") == 1 and "call to" not in text, text
+
+
+def test_batch_list_marks_a_partial_answer(tercet, running_federation, browser):
+    query = running_federation.totals_query
+    tercet.run("approve", "--as=north", "--allow-detail", "--allow-absent=south", query)
+    tercet.run("run", query, "--without=south")
+    sign_in(browser, open_page(tercet, browser))
+    wait_for_text(browser, "#batches", "1 released")
+    assert "1 partial" in read_text(browser, "batches")
