@@ -5,5 +5,5 @@
 - **Cause.** An answer holds such a value as `VARCHAR`, and the table took its types from the answer.
 - **Fix.** `AnswerReader` binds the logged text of the latest answer's report, and the table's view casts each such column back. No format changes, so stored answers get the types too.
 - **Cost.** One cached binding for each report with a text column. `LIKE` on such a column needs a cast, and `rate::DOUBLE` is the value of the `FLOAT`, as in a report.
-- **Limit.** The binding uses the current policy. If that no longer has the report's tables, or has changed the column's type, the column is text until the report runs again.
-- **Test.** `answer_table_meaning.columns_that_an_answer_holds_as_text`.
+- **Failed attempt.** Under the current policy the text no longer bound once its table was dropped, and the column was text again. The binding now uses the policy of the answer's batch, and the current one only if no coordinator has a copy of that.
+- **Tests.** `answer_table_meaning.columns_that_an_answer_holds_as_text` and `answer_table_columns.policy_drops_table_of_report`.

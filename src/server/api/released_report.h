@@ -2,10 +2,12 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "catalog/federation.h"
 #include "common/sql_type.h"
 #include "log/query_template.h"
 
@@ -34,6 +36,9 @@ struct ReleasedReport {
   size_t latest_answer = 0;          // its index in `answers`
   std::string load_error;            // why that answer cannot be read now; `columns` is then empty
   std::string sql;                   // of that answer
+  // Returns the policy under which `sql` ran, or the current one if no coordinator has it. May call other
+  // coordinators, and throws EnvironmentError.
+  std::function<const Federation&()> load_policy;
 };
 
 }  // namespace tercet

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <regex>
+#include <span>
 #include <sstream>
 
 #include "server/api/request_validation.h"
@@ -16,7 +18,7 @@ namespace {
 
 enum class Access {
   kWritable,
-  kIgnored,  // drivers set it unasked, and no value of it would change a result
+  kIgnored,  // drivers set it unasked, and the server keeps and reports the default
   kReadOnly,
 };
 
@@ -27,6 +29,9 @@ struct Setting {
   std::string_view reported_name;
 };
 
+constexpr std::string_view kEncodingSetting = "client_encoding";
+constexpr std::string_view kTimeZoneSetting = "timezone";
+
 using enum Access;
 constexpr auto kSettings = std::to_array<Setting>({
     {kBatchIdSetting, "", kWritable},
@@ -34,7 +39,7 @@ constexpr auto kSettings = std::to_array<Setting>({
     {kBusinessDateSetting, "", kWritable},
     {kLastBatchIdSetting, ""},
     {"application_name", "", kWritable},
-    {"client_encoding", "UTF8", kIgnored, "client_encoding"},
+    {kEncodingSetting, "UTF8", kIgnored, "client_encoding"},
     {"client_min_messages", "notice", kIgnored},
     {"datestyle", "ISO, YMD", kIgnored, "DateStyle"},
     {"default_transaction_read_only", "on", kIgnored},
@@ -46,7 +51,7 @@ constexpr auto kSettings = std::to_array<Setting>({
     {"server_version", kServerVersion, kReadOnly, "server_version"},
     {"standard_conforming_strings", "on", kReadOnly, "standard_conforming_strings"},
     {"statement_timeout", "0"},
-    {"timezone", "UTC", kIgnored, "TimeZone"},
+    {kTimeZoneSetting, "UTC", kIgnored, "TimeZone"},
     {"transaction_isolation", "read committed", kIgnored},
     {"transaction_read_only", "on", kIgnored},
 });
@@ -73,12 +78,38 @@ std::vector<uint64_t> ParseSnapshotVersions(const std::string& text) {
   return versions;
 }
 
+// SQL_ASCII asks for no conversion.
+bool IsUtf8Name(const std::string& encoding) {
+  static const std::regex kPattern("utf[-_]?8|unicode|sql_?ascii", std::regex::icase);
+  return std::regex_match(encoding, kPattern);
+}
+
+bool IsUtcName(const std::string& time_zone) {
+  static const std::regex kPattern("(etc/)?(utc|uct|gmt|zulu|z|universal|greenwich)?([-+]?00?(:?00)?)?",
+                                   std::regex::icase);
+  return std::regex_match(time_zone, kPattern);
+}
+
+// Whether `token` and `next` name a type with a time zone, or an operation that returns one.
+bool ReadsTimeZone(const SqlToken& token, const SqlToken& next) {
+  constexpr auto kTypes = std::to_array<std::string_view>({"timestamptz", "timetz"});
+  constexpr auto kFunctions =
+      std::to_array<std::string_view>({"timezone", "to_timestamp", "make_timestamptz"});
+  const auto is_listed = [&](std::span<const std::string_view> names) {
+    return std::ranges::any_of(names, [&](std::string_view name) { return token.Matches(name); });
+  };
+  return is_listed(kTypes) || (next.Matches("(") && is_listed(kFunctions)) ||
+         ((token.Matches("with") || token.Matches("at")) && next.Matches("time"));
+}
+
 }  // namespace
 
 Settings::Settings(const std::map<std::string, std::string>& startup_parameters) {
   for (const Setting& setting : kSettings) values_.emplace(setting.name, setting.default_value);
   for (const auto& [name, value] : startup_parameters) {
-    if (name != "user" && name != "database" && name != "options") SetValue(name, value);
+    // Drivers send their machine's encoding and time zone unasked, and then follow the reported values.
+    if (name != "user" && name != "database" && name != "options" && GetSetting(name).access != kIgnored)
+      SetValue(name, value);
   }
   std::istringstream options(startup_parameters.contains("options") ? startup_parameters.at("options") : "");
   for (std::string option; options >> option;) {
@@ -103,15 +134,32 @@ void Settings::SetValue(std::string_view name, const std::string& value) {
   if (setting.name == kBatchIdSetting && !value.empty()) ValidateBatchId(value);
   if (setting.name == kBusinessDateSetting && !value.empty()) ParseIsoDate(value);
   if (setting.name == kSnapshotsSetting) ParseSnapshotVersions(value);
+  if (setting.name == kEncodingSetting && !IsUtf8Name(value)) {
+    throw PostgresError(sqlstate::kFeatureNotSupported,
+                        fmt::format("client_encoding {:.60} is not supported; use UTF8", value));
+  }
+  if (setting.name == kTimeZoneSetting) requested_time_zone_ = value;
   if (setting.access == kWritable) values_.find(setting.name)->second = value;
 }
 
 void Settings::ResetValue(std::string_view name) {
   if (name == "all") {
     values_ = initial_values_;
+    requested_time_zone_.clear();
   } else {
     SetValue(name, initial_values_.find(GetSetting(name).name)->second);
   }
+}
+
+void Settings::CheckTimeZone(const std::string& sql) const {
+  if (requested_time_zone_ == "local" || IsUtcName(requested_time_zone_)) return;
+  std::vector<SqlToken> tokens = TokenizeSql(sql);
+  tokens.emplace_back();
+  if (std::ranges::adjacent_find(tokens, ReadsTimeZone) == tokens.end()) return;
+  throw PostgresError(sqlstate::kFeatureNotSupported,
+                      fmt::format("the session has set the time zone {:.60}, but TIMESTAMPTZ is "
+                                  "evaluated only in UTC; write a DATE or TIMESTAMP, or SET TIME ZONE 'UTC'",
+                                  requested_time_zone_));
 }
 
 void Settings::SetLastBatchId(const std::string& batch_id) {

@@ -27,6 +27,8 @@ class Settings {
   void SetValue(std::string_view name, const std::string& value);
   // "all" resets every setting.
   void ResetValue(std::string_view name);
+  // Throws if the session has set a time zone other than UTC, on which the query `sql` would depend.
+  void CheckTimeZone(const std::string& sql) const;
   void SetLastBatchId(const std::string& batch_id);
   std::vector<uint64_t> GetSnapshotVersions() const;
   // The ParameterStatus messages of the startup, by name as clients spell it.
@@ -35,6 +37,7 @@ class Settings {
  private:
   std::map<std::string, std::string, std::less<>> values_;
   std::map<std::string, std::string, std::less<>> initial_values_;
+  std::string requested_time_zone_;  // empty: UTC
 };
 
 }  // namespace tercet::postgres

@@ -106,6 +106,7 @@ StatementResult StatementExecutor::ExecuteStatement(const BoundStatement& unexpa
   if (std::holds_alternative<QueryStatement>(ParseStatement(bound.sql))) {
     CheckQuotedSpaces(bound.sql);
     CheckDefaultScaleLiterals(bound.sql);
+    settings_.CheckTimeZone(bound.sql);
   }
   if (std::exchange(described_sql_, "") != bound.sql) described_rows_.reset();
   if (described_rows_) return {std::exchange(described_rows_, std::nullopt)};

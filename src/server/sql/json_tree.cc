@@ -11,20 +11,12 @@ using nlohmann::json;
 
 namespace {
 
-// Whether `operand` starts with a literal that follows `date(` in `sql`. A column has no location, so for one
-// of type VARCHAR any such call counts.
+// Whether `operand` starts with a literal that follows `date(` in `sql`.
 bool IsDateMacroArgument(const json& operand, const std::string& sql) {
   size_t location = sql.size();
   for (const json* constant : ListNodes(operand, "expression_class", "BOUND_CONSTANT"))
     location = std::min(location, constant->value("query_location", sql.size()));
-  if (location == sql.size()) {
-    const std::vector<SqlToken> tokens = TokenizeSql(sql);
-    const auto starts_call = [](const SqlToken& name, const SqlToken& next) {
-      return name.Matches("date") && next.Matches("(");
-    };
-    return operand.value(json::json_pointer("/return_type/id"), "") == "VARCHAR" &&
-           std::ranges::adjacent_find(tokens, starts_call) != tokens.end();
-  }
+  if (location == sql.size()) return false;
   const std::string prefix = sql.substr(0, location);
   const std::vector<SqlToken> tokens = TokenizeSql(prefix);
   const auto name = std::find_if(tokens.rbegin(), tokens.rend(), [](const SqlToken& token) {

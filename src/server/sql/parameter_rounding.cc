@@ -205,6 +205,27 @@ std::string ChangeFirstFractionDigit(std::string literal) {
   return literal;
 }
 
+// `sql` with a CAST for each call of the macro date(), whose own cast has no location in a plan.
+std::string ExpandDateCalls(const std::string& sql) {
+  const std::vector<SqlToken> tokens = TokenizeSql(sql);
+  std::string result;
+  std::vector<bool> is_date_call;  // by open parenthesis
+  bool starts_call = false;
+  for (size_t index = 0; index < tokens.size(); ++index) {
+    const SqlToken& token = tokens[index];
+    if (token.Matches("(")) is_date_call.push_back(starts_call);
+    starts_call = token.Matches("date") && index + 1 < tokens.size() && tokens[index + 1].Matches("(");
+    if (starts_call && result.ends_with("main.")) result.resize(result.rfind("main."));
+    result.append(token.separator);
+    if (token.Matches(")") && !is_date_call.empty()) {
+      if (is_date_call.back()) result.append(" AS DATE");
+      is_date_call.pop_back();
+    }
+    result.append(starts_call ? "CAST" : token.text);
+  }
+  return result;
+}
+
 class RoundingSearch {
  public:
   RoundingSearch(PublicDatabase& database, const std::vector<std::string>& literals,
@@ -214,7 +235,14 @@ class RoundingSearch {
         bind_literals_(bind_literals),
         type_names_(type_names),
         sql_(NormalizeSql(bind_literals(literals))),
-        plan_(BindText(sql_)) {}
+        plan_(BindText(sql_)) {
+    std::string expanded_sql = ExpandDateCalls(sql_);
+    if (expanded_sql == sql_) return;
+    json expanded_plan = BindText(expanded_sql);
+    if (!expanded_plan.contains("plans")) return;  // `date` is an alias, or has a qualifier
+    sql_ = std::move(expanded_sql);
+    plan_ = std::move(expanded_plan);
+  }
 
   // Bisects `indexes`, the parameters with `digit_count` fraction digits.
   std::optional<size_t> FindRoundedIndex(std::span<const size_t> indexes, size_t digit_count) const {
@@ -255,8 +283,8 @@ class RoundingSearch {
   const std::vector<std::string>& literals_;
   const LiteralBinder& bind_literals_;
   const std::set<std::string>& type_names_;
-  const std::string sql_;  // normalized, since DuckDB's locations ignore the width of a Unicode space
-  const json plan_;
+  std::string sql_;  // normalized, since DuckDB's locations ignore the width of a Unicode space
+  json plan_;
 };
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "log/controlled_inputs.h"
 #include "log/reruns.h"
 #include "server/api/report_arguments.h"
+#include "server/coordinator/policy/policy_lookup.h"
 
 namespace tercet {
 namespace {
@@ -123,6 +124,8 @@ std::vector<ReleasedReport> ReportIndex::ListReports() {
         latest_order = std::move(order);
         report.latest_answer = report.answers.size() - 1;
         report.sql = runs.released->batch->queries[runs.released->query_index].sql;
+        report.load_policy =
+            std::bind_front(&ReportIndex::LoadPolicy, this, runs.released->batch->policy_hash);
         latest_batch_id = runs.released->answer.exact_batch_id;
       }
     }
@@ -149,6 +152,16 @@ RowSet ReportIndex::LoadColumns(const std::string& report_name, const std::strin
   } catch (const UserError& error) {
     throw EnvironmentError(error.what());  // a concurrent purge, which a retry sees
   }
+}
+
+const Federation& ReportIndex::LoadPolicy(const std::string& policy_hash) {
+  if (policy_hash == context_.federation.policy_hash) return context_.federation;
+  if (const std::scoped_lock lock(mutex_); policies_by_hash_.contains(policy_hash))
+    return policies_by_hash_.at(policy_hash);
+  std::optional<Federation> policy = FindEarlierPolicy(context_, policy_hash);
+  if (!policy) return context_.federation;
+  const std::scoped_lock lock(mutex_);
+  return policies_by_hash_.try_emplace(policy_hash, std::move(*policy)).first->second;
 }
 
 }  // namespace tercet

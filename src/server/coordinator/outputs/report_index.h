@@ -27,11 +27,13 @@ class ReportIndex {
   };
 
   RowSet LoadColumns(const std::string& report_name, const std::string& exact_batch_id);
+  const Federation& LoadPolicy(const std::string& policy_hash);
 
   const CoordinatorContext& context_;
   Answers& answers_;
   std::mutex mutex_;
   std::map<std::string, CachedColumns> columns_by_report_;
+  std::map<std::string, Federation> policies_by_hash_;
 };
 
 }  // namespace tercet

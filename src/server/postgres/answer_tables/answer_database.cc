@@ -18,7 +18,7 @@ namespace tercet {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatedAnswer, business_date, arguments, batch_id, absent_owners,
                                    stale_owners, template_id)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReleasedReport, name, number, answers, columns, latest_answer)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReleasedReport, name, number, answers, columns, latest_answer, sql)
 
 namespace postgres {
 

@@ -178,7 +178,7 @@ std::vector<ReleasedReport> AnswerReader::LoadReports(const std::set<std::string
   std::vector<ReleasedReport> reports = SelectReports(services_.list_reports(), names);
   for (ReleasedReport& report : reports) {
     if (std::ranges::count(report.columns.column_types, kVarcharType) > 0)
-      RestoreComputedTypes(report.columns, DescribeComputedColumns(services_.federation, report.sql));
+      RestoreComputedTypes(report.columns, DescribeComputedColumns(report.load_policy(), report.sql));
   }
   return reports;
 }

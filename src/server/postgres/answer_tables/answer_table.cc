@@ -111,6 +111,7 @@ class TableBuilder {
     std::vector<std::string> expressions = {
         FormatLookup([](const DatedAnswer& answer) { return SqlValue(answer.business_date); }, "DATE")};
     for (size_t column = 0; column < types_.size(); ++column) {
+      FindInexactTexts(column);
       std::string cases;
       for (const auto& [answer_index, message] : errors_[column])
         cases += fmt::format(" WHEN {} THEN error({})", answer_index, QuoteString(message));
@@ -140,15 +141,30 @@ class TableBuilder {
   SqlValue ConvertValue(const SqlValue& value, const SqlType& type, size_t answer_index, size_t column) {
     if (std::optional<SqlValue> converted = ConvertExactly(value, type, types_[column]))
       return std::move(*converted);
-    if (!errors_[column].contains(answer_index)) {
-      const DatedAnswer& answer = report_.answers.at(answer_index);
-      errors_[column][answer_index] = fmt::format(
-          "column {0} of report {1} is {2}, but its {3} values of {4} have no exact conversion to that type; "
-          "exclude that business_date, or read tercet.answer('{5}', '{1}')",
-          report_.columns.column_names[column], report_.name, types_[column].name, type.name,
-          answer.business_date, answer.batch_id);
-    }
+    AddConversionError(type, answer_index, column);
     return {};
+  }
+
+  // The stored text of an earlier answer can be that of another type than the table's.
+  void FindInexactTexts(size_t column) {
+    const SqlType type = GetTableType(report_.columns.column_types[column]);
+    if (type == types_[column]) return;
+    const RowSet answers = connection_.QueryRows(fmt::format(
+        "SELECT DISTINCT answer_index FROM {0} WHERE TRY_CAST(c{1} AS {2})::VARCHAR IS DISTINCT FROM c{1}",
+        storage_name_, column, type.name));
+    for (const SqlRow& row : answers.rows)
+      AddConversionError(kVarcharType, std::get<BigInt>(row[0]).get_ui(), column);
+  }
+
+  void AddConversionError(const SqlType& type, size_t answer_index, size_t column) {
+    if (errors_[column].contains(answer_index)) return;
+    const DatedAnswer& answer = report_.answers.at(answer_index);
+    errors_[column][answer_index] = fmt::format(
+        "column {0} of report {1} is {2}, but its {3} values of {4} have no exact conversion to that type; "
+        "exclude that business_date, or read tercet.answer('{5}', '{1}')",
+        report_.columns.column_names[column], report_.name,
+        GetTableType(report_.columns.column_types[column]).name, type.name, answer.business_date,
+        answer.batch_id);
   }
 
   std::string FormatLookup(SqlValue (*get_value)(const DatedAnswer&), std::string_view type_name) const {
@@ -169,7 +185,7 @@ class TableBuilder {
 }  // namespace
 
 void RestoreComputedTypes(RowSet& columns, const RowSet& computed_columns) {
-  if (columns.column_names != computed_columns.column_names) return;
+  if (columns.column_types.size() != computed_columns.column_types.size()) return;
   for (size_t index = 0; index < columns.column_types.size(); ++index) {
     const SqlType& type = computed_columns.column_types[index];
     if (columns.column_types[index] == GetStoredType(type)) columns.column_types[index] = GetTableType(type);

@@ -29,7 +29,7 @@ void CreateAnswerTable(DuckDbConnection& connection, const ReleasedReport& repor
                        const LoadedAnswers& answers);
 
 // An answer holds a FLOAT, an INTERVAL and the like as text. Gives its `columns` those types again.
-// `computed_columns` are those of its report, and are ignored if they have other names.
+// `computed_columns` are those of its report, and are ignored if their count differs.
 void RestoreComputedTypes(RowSet& columns, const RowSet& computed_columns);
 
 }  // namespace tercet::postgres

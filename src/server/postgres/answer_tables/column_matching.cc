@@ -5,6 +5,7 @@
 
 #include "common/ascii.h"
 #include "common/duckdb.h"
+#include "server/sql/sql_tokens.h"
 
 namespace tercet::postgres {
 namespace {
@@ -53,6 +54,44 @@ bool DifferOnlyInArguments(std::string_view left, std::string_view right, const 
   return left == right;
 }
 
+// The lower-case tokens of the IN lists that follow a PIVOT in `sql`.
+std::vector<std::string> ListPivotLabels(const std::string& sql) {
+  std::vector<std::string> labels;
+  bool follows_pivot = false;
+  size_t list_depth = 0;
+  SqlToken previous;
+  for (const SqlToken& token : TokenizeSql(sql)) {
+    follows_pivot |= token.Matches("pivot") || token.Matches("pivot_wider");
+    if (token.Matches("(") && (list_depth > 0 || (follows_pivot && previous.Matches("in")))) ++list_depth;
+    if (token.Matches(")") && list_depth > 0) --list_depth;
+    if (list_depth > 0) labels.push_back(ConvertToLowerCase(token.GetValue()));
+    previous = token;
+  }
+  return labels;
+}
+
+// Keeps the case of a string in the name of an expression.
+std::string ConvertIdentifiersToLowerCase(std::string name) {
+  bool is_in_string = false;
+  for (char& character : name) {
+    if (character == '\'' && name.find('(') != std::string::npos) is_in_string = !is_in_string;
+    if (!is_in_string) character = ConvertLetterToLowerCase(character);
+  }
+  return name;
+}
+
+// Ignores the letter case of identifiers, but not that of the values which `name` contains.
+std::optional<size_t> FindSameColumn(const std::vector<std::string>& names, const std::string& name,
+                                     const std::vector<std::string>& pivot_labels) {
+  auto match = std::ranges::find(names, name);
+  const auto is_in_name = [&](const std::string& label) {
+    return ("_" + ConvertToLowerCase(name) + "_").find("_" + label + "_") != std::string::npos;
+  };
+  if (match == names.end() && std::ranges::none_of(pivot_labels, is_in_name))
+    match = std::ranges::find(names, ConvertIdentifiersToLowerCase(name), ConvertIdentifiersToLowerCase);
+  return match == names.end() ? std::nullopt : std::optional<size_t>(match - names.begin());
+}
+
 }  // namespace
 
 std::optional<size_t> FindColumn(const std::vector<std::string>& names, const std::string& name) {
@@ -64,10 +103,11 @@ std::vector<std::optional<size_t>> MatchColumns(const ReleasedReport& report, co
                                                 const std::vector<std::string>& names) {
   const DatedAnswer& latest = report.answers.at(report.latest_answer);
   const ArgumentPairs arguments = PairArguments(latest, answer);
+  const std::vector<std::string> pivot_labels = ListPivotLabels(report.sql);
   std::vector<std::optional<size_t>> sources;
   for (const std::string& name : report.columns.column_names) {
     const size_t column = sources.size();
-    std::optional<size_t>& source = sources.emplace_back(FindColumn(names, name));
+    std::optional<size_t>& source = sources.emplace_back(FindSameColumn(names, name, pivot_labels));
     // Within one text, the position decides: a constant of another column can equal an argument.
     const bool has_same_text = latest.template_id == answer.template_id && column < names.size();
     if (has_same_text && name.find("CAST('") != std::string::npos &&

@@ -53,3 +53,14 @@ def case_cast_of_computed_value(federation: Federation) -> None:
             ("sum(share) FILTER (share > %s)::numeric", "0.12345", "11.25"),
         ):
             check_sql(connection, sql.format(expression), [Decimal(value)], [(Decimal(expected_text),)])
+
+
+def case_text_beside_date_call(federation: Federation) -> None:
+    """A call of date() permits the loss of a time of day only in its own argument."""
+    sql = """WITH p(business_date) AS (SELECT %b)
+             SELECT count(date(r.business_date)) FROM answers.report r JOIN p {}"""
+    value = "2027-01-01 12:30"
+    with open_report(federation, REPORT_SQL) as connection:
+        check_error(execute_sql(connection, sql.format("USING (business_date)"), [value]), "42P18")
+        for call in ("date((p.business_date))", "DATE (trim(p.business_date))", "main.date(p.business_date)"):
+            check_sql(connection, sql.format(f"ON r.business_date = {call}"), [value], [(10,)])
