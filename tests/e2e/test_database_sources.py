@@ -232,6 +232,30 @@ def test_append_without_a_receipt_is_not_repeated_from_a_changed_source(executab
         assert "554 rows in all" in append_rows("today", (97, 198), "--allow-duplicate-files")
 
 
+def test_append_that_fails_after_its_commit_is_not_repeated_from_a_changed_source(executable, tmp_path):
+    path = tmp_path / "core.duckdb"
+
+    def write_source(row_count):
+        with duckdb.connect(path) as connection:
+            connection.execute(
+                f"CREATE OR REPLACE TABLE today AS FROM ({SALES}) ORDER BY sale_id LIMIT {row_count}"
+            )
+
+    with run_source_federation(executable, tmp_path, has_unique_key=False) as bank:
+        uri = bank.write_credential("uri", str(path))
+        driver = PROGRAMS.parent / "lib" / "libduckdb.so"
+        bank.declare_source("adbc", kind="adbc", driver=driver, entrypoint="duckdb_adbc_init", uri=uri)
+        bank.tercet.run("snapshot", "add", "sales", "--as=north", "--empty")
+        write_source(100)
+        arguments = (*bank.list_arguments("today"), "--append")
+        with open("/dev/full", "w") as full_device:
+            process = bank.tercet.start(*arguments, stdout=full_device, stderr=subprocess.PIPE)
+            error = process.communicate()[1]
+        write_source(101)
+        assert "error: 100 of the 101 rows" in bank.add_snapshot("today", "--append", expected_exit_code=1)
+        assert process.returncode == 3 and "the snapshot was logged" in error
+
+
 def test_read_starts_again_after_a_worker_restart(bank, database):
     with bank.pause_after_plan("sales"):
         bank.tercet.run("dev", "restart", f"north/{WORKERS[0]}")

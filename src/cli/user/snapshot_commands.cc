@@ -157,26 +157,10 @@ std::vector<AddSnapshotRequest> MakeAddRequests(const AddOptions& options, const
   return requests;
 }
 
-void DeliverTables(const AddOptions& options, Client& client,
-                   std::chrono::steady_clock::time_point start_time) {
-  std::vector<AddSnapshotRequest> requests;
-  std::vector<AddedSnapshot> added;
-  while (true) {
-    requests.clear();
-    try {
-      requests = MakeAddRequests(options, client);
-      added = client.AddSnapshots(requests, start_time);
-      break;
-    } catch (const UserError& error) {
-      // If a policy was adopted meanwhile, the tables and columns are resolved again under it.
-      const bool concerns_schema =
-          requests.empty() || std::string_view(error.what()).starts_with(kLayoutMismatchMessage);
-      if (!concerns_schema || !client.FollowPolicyChange()) throw;
-    } catch (const EnvironmentError& error) {
-      if (!requests.empty()) throw;  // AddSnapshots has stated the effect
-      throw EnvironmentError(fmt::format("{}; {}", error.what(), kNoSnapshotLoggedMessage));
-    }
-  }
+// Every step after the commit that can fail or wait belongs here, since the receipt of an append follows.
+void FinishDelivery(const AddOptions& options, Client& client,
+                    const std::vector<AddSnapshotRequest>& requests,
+                    const std::vector<AddedSnapshot>& added) {
   for (size_t index = 0; index < added.size(); ++index)
     PrintAddedSnapshot(client.GetFederation(), requests[index], added[index]);
   if (options.csv.saves_format) {
@@ -184,13 +168,42 @@ void DeliverTables(const AddOptions& options, Client& client,
     WriteFormatFile(path, requests[0].csv_format);
     std::cout << fmt::format("saved the format as {}\n", path.string());
   }
-  if (!options.retention || options.request.is_dry_run) return;
+  if (options.request.is_dry_run) return;
   try {
-    for (const AddSnapshotRequest& request : requests)
-      PruneSnapshots(client, request.table, *options.retention, /*is_dry_run=*/false);
+    for (const AddSnapshotRequest& request : requests) {
+      if (options.retention) PruneSnapshots(client, request.table, *options.retention, /*is_dry_run=*/false);
+    }
   } catch (const EnvironmentError& error) {
     throw EnvironmentError(
         fmt::format("{}; the snapshot was logged, so only `tercet snapshot prune` remains", error.what()));
+  }
+  if (!std::cout.flush()) {
+    throw EnvironmentError(
+        "cannot write to standard output, which is incomplete; the snapshot was logged, so do not repeat the "
+        "command");
+  }
+}
+
+void DeliverTables(const AddOptions& options, Client& client,
+                   std::chrono::steady_clock::time_point start_time) {
+  std::vector<AddSnapshotRequest> requests;
+  while (true) {
+    requests.clear();
+    try {
+      requests = MakeAddRequests(options, client);
+      client.AddSnapshots(requests, start_time, [&](const std::vector<AddedSnapshot>& added) {
+        FinishDelivery(options, client, requests, added);
+      });
+      return;
+    } catch (const UserError& error) {
+      // If a policy was adopted meanwhile, the tables and columns are resolved again under it.
+      const bool concerns_schema =
+          requests.empty() || std::string_view(error.what()).starts_with(kLayoutMismatchMessage);
+      if (!concerns_schema || !client.FollowPolicyChange()) throw;
+    } catch (const EnvironmentError& error) {
+      if (!requests.empty()) throw;  // AddSnapshots or FinishDelivery has stated the effect
+      throw EnvironmentError(fmt::format("{}; {}", error.what(), kNoSnapshotLoggedMessage));
+    }
   }
 }
 

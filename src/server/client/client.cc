@@ -229,8 +229,9 @@ void Client::WaitUntilReady(size_t worker_count) {
 
 AddedSnapshot Client::AddSnapshot(const AddSnapshotRequest& request) { return AddSnapshots({request}).at(0); }
 
-std::vector<AddedSnapshot> Client::AddSnapshots(const std::vector<AddSnapshotRequest>& requests,
-                                                Clock::time_point start_time) {
+std::vector<AddedSnapshot> Client::AddSnapshots(
+    const std::vector<AddSnapshotRequest>& requests, Clock::time_point start_time,
+    const std::function<void(const std::vector<AddedSnapshot>&)>& finish_command) {
   std::vector<SnapshotImport> imports;
   for (const AddSnapshotRequest& request : requests) {
     const TableDefinition& table =
@@ -253,9 +254,10 @@ std::vector<AddedSnapshot> Client::AddSnapshots(const std::vector<AddSnapshotReq
   } catch (const EnvironmentError& error) {
     throw EnvironmentError(fmt::format("{}; {}", error.what(), delivery.DescribeFailureEffect()));
   }
-  if (requests.empty() || requests.front().is_dry_run) return snapshots;
-  state_->WaitForSizeBounds();
-  delivery.AcknowledgeSourceAppends();
+  const bool is_logged = !requests.empty() && !requests.front().is_dry_run;
+  if (is_logged) state_->WaitForSizeBounds();
+  if (finish_command) finish_command(snapshots);
+  if (is_logged) delivery.AcknowledgeSourceAppends();
   return snapshots;
 }
 

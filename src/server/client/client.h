@@ -35,10 +35,12 @@ class Client {
   // EnvironmentError says whether it may have been logged.
   AddedSnapshot AddSnapshot(const AddSnapshotRequest& request);
   // Adds the snapshots of all `requests`, whose tables must be distinct, or none of them. They never replace
-  // those of a command that started after `start_time`.
+  // those of a command that started after `start_time`. `finish_command` runs the caller's remaining steps.
+  // Only if it returns does the coordinator get the receipts of appends from sources.
   std::vector<AddedSnapshot> AddSnapshots(
       const std::vector<AddSnapshotRequest>& requests,
-      std::chrono::steady_clock::time_point start_time = std::chrono::steady_clock::now());
+      std::chrono::steady_clock::time_point start_time = std::chrono::steady_clock::now(),
+      const std::function<void(const std::vector<AddedSnapshot>&)>& finish_command = {});
   std::vector<SnapshotInfo> ListSnapshots(bool includes_dropped = false);
   void DropSnapshot(uint64_t version);
   // Deliveries, batches and `doctor` no longer wait for this stopped worker.
