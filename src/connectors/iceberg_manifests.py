@@ -3,6 +3,7 @@
 PyIceberg's own scan reads the current snapshot for the ID 0, and takes a truncated manifest for a whole one.
 """
 
+import math
 import struct
 from typing import Any
 
@@ -11,6 +12,7 @@ from pyiceberg.avro.reader import DoubleReader
 from pyiceberg.manifest import DataFileContent, ManifestEntry
 from pyiceberg.table import FileScanTask, Table
 from pyiceberg.table.delete_file_index import DeleteFileIndex
+from pyiceberg.typedef import Record
 from pyiceberg.utils.concurrent import ExecutorFactory
 
 from connector_request import Request, UserError
@@ -70,6 +72,14 @@ def check_total(request: Request, snapshot: Any, kind: str, file_count: int) -> 
         )
 
 
+def make_partition_key(entry: Any) -> Any:
+    """Partitions of NaN are equal in Iceberg, but not as keys of a dictionary."""
+    values = entry.data_file.partition or ()
+    return Record(
+        *(repr(value) if isinstance(value, float) and math.isnan(value) else value for value in values)
+    )
+
+
 def list_tasks(request: Request, table: Table, snapshot_id: int | None) -> list[Any]:
     if snapshot_id is None:
         return []
@@ -83,7 +93,7 @@ def list_tasks(request: Request, table: Table, snapshot_id: int | None) -> list[
             if entry.data_file.content == DataFileContent.DATA:
                 data_entries.append(entry)
             elif entry.data_file.content == DataFileContent.POSITION_DELETES:
-                delete_index.add_delete_file(entry, entry.data_file.partition)
+                delete_index.add_delete_file(entry, make_partition_key(entry))
                 delete_file_count += 1
             else:
                 raise UserError("the table has equality deletes, which are not supported; compact it")
@@ -92,7 +102,7 @@ def list_tasks(request: Request, table: Table, snapshot_id: int | None) -> list[
     return [
         FileScanTask(
             entry.data_file,
-            delete_index.for_data_file(entry.sequence_number, entry.data_file, entry.data_file.partition),
+            delete_index.for_data_file(entry.sequence_number, entry.data_file, make_partition_key(entry)),
         )
         for entry in data_entries
     ]

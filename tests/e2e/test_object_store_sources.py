@@ -282,6 +282,23 @@ def test_iceberg_position_deletes_are_applied_and_equality_deletes_refused(bank,
     assert "equality deletes" in bank.add_snapshot("local.deletes", expected_exit_code=1)
 
 
+def test_iceberg_position_deletes_of_a_nan_partition_are_applied(bank, lake):
+    lake.declare_local_catalog()
+    lake.run_script("""
+        nan = float("nan")
+        rows = make_rows(0, 6).append_column("rate", [[nan] * 6])
+        table = create_local_table("nan_deletes", rows.schema)
+        table.update_spec().add_identity("rate").commit()
+        with table.transaction() as transaction:
+            mapping = table.schema().name_mapping.model_dump_json()
+            transaction.set_properties({"schema.name-mapping.default": mapping})
+        add_file(table, rows, "DATA", nan)
+        path = next(iter(table.scan().plan_files())).file.file_path
+        add_file(table, pyarrow.table({"file_path": [path] * 2, "pos": [1, 5]}), "POSITION_DELETES", nan)""")
+    bank.add_snapshot("local.nan_deletes")
+    assert bank.query_row(SELECT_LIST) == "4,9.00,3"
+
+
 def test_no_line_of_a_session_token_is_quoted(bank, lake):
     lines = ["VG9rZW5PZlRoZVJpc2tEZXBhcnRtZW50", "U2Vjb25kTGluZU9mVGhlVG9rZW4"]
     lake.declare_source("s3", session_token=bank.write_credential("token", "\n".join(lines)))
