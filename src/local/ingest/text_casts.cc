@@ -1,10 +1,12 @@
 #include "local/ingest/text_casts.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
+#include <array>
 #include <map>
 #include <optional>
 #include <regex>
+#include <vector>
 
 #include "local/snapshot/table_columns.h"
 
@@ -27,6 +29,26 @@ std::string FormatMatch(const std::string& text, std::string_view pattern) {
 
 bool IsFloatingPoint(const SqlType& type) { return type == kDoubleType || type.name == "FLOAT"; }
 
+// A number with a unit of an INTERVAL. DuckDB's cast truncates a fraction of a year or a longer unit to
+// months, of a quarter or a month to days, and of the other units to microseconds.
+std::string GetIntervalPartPattern() {
+  static constexpr auto kExactFractions = std::to_array<std::pair<std::string_view, std::string_view>>({
+      {"", "[a-z]+"},
+      {R"(\d{0,3})", "(ms|millis)[a-z]*"},
+      {R"(\d{0,6})", "[dm]|(s|min|h|day|w)[a-z]*"},
+      {R"(\d?)", "(mon|quarter)[a-z]*"},
+      {"(25|5|75)", "y[a-z]*"},
+      {R"(\d?(25|5|75)?)", "dec[a-z]*"},
+      {R"(\d{0,2}(25|5|75)?)", "c[a-z]*"},
+      {R"(\d{0,3}(25|5|75)?)", "mils?|millen[a-z]*"},
+  });
+  std::vector<std::string> patterns;
+  patterns.reserve(kExactFractions.size());
+  for (const auto& [fraction, unit] : kExactFractions)
+    patterns.push_back(fmt::format(R"((\.{}0*)?\s*({}))", fraction, unit));
+  return fmt::format(R"([+-]?\d+({}))", fmt::join(patterns, "|"));
+}
+
 // Zeros may follow the last digit of the scale. DuckDB's casts ignore what follows a time, and further
 // digits.
 std::string GetCanonicalPattern(const SqlType& type) {
@@ -41,8 +63,8 @@ std::string GetCanonicalPattern(const SqlType& type) {
   if (IsNumberType(type)) return fmt::format(R"([+-]?\d*(\.\d{{0,{}}}0*)?)", type.scale);
   if (type.name == "BIGNUM") return R"([+-]?\d+)";
   if (type.name == "INTERVAL") {
-    return fmt::format(R"((?i)[@\s]*({0}|({0}\s*[a-z]+\s*)*(ago|[+-]?\d+:\d\d?(:\d\d?{1})?)?)\s*)",
-                       fmt::format(R"([+-]?\d+{})", kMicrosecondsPattern), kMicrosecondsPattern);
+    return fmt::format(R"((?i)[@\s]*([+-]?\d+{1}|({0}\s*)*(ago|[+-]?\d+:\d\d?(:\d\d?{1})?)?)\s*)",
+                       GetIntervalPartPattern(), kMicrosecondsPattern);
   }
   if (!kFractionDigits.contains(type.name)) return "(?s).*";
   const std::string time =

@@ -211,7 +211,7 @@ class HeaderReader {
     // A declared escape of quotes implies that the exporter quotes such values.
     if (format_.escape != "\"" && MayHaveSplitValue(records[0]))
       fail_record("the header", "quote each value that contains the separator");
-    if (MayStartWithRowName(records[0]))
+    if (MayStartWithRowName(records))
       fail_record("the header", "if each row starts with its name or index, export the file without those");
     layout_.surplus_field_count = records[0].fields.size() - layout_.field_count;
   }
@@ -225,13 +225,19 @@ class HeaderReader {
   }
 
   // pandas and R's write.table may start each row with a number that the header lacks. R quotes a row's name
-  // like the header.
-  bool MayStartWithRowName(const CsvRecord& record) const {
-    const CsvField& first = record.fields.front();
+  // like the header. A DECIMAL's surplus digits do not exclude that reading, since both programs export
+  // the rounding errors of their floating-point numbers.
+  bool MayStartWithRowName(const std::vector<CsvRecord>& records) const {
+    const CsvColumns columns(table_, format_, layout_);
+    const CsvField& first = records[0].fields.front();
     const bool is_number =
         !first.text.empty() && first.text.find_first_not_of("0123456789") == std::string_view::npos;
     return (is_number || (first.is_quoted && header_.is_quoted)) &&
-           CsvColumns(table_, format_, layout_).MayBeRow(std::span(record.fields).subspan(1));
+           columns.MayBeRow(std::span(records[0].fields).subspan(1)) &&
+           std::ranges::none_of(records, [&](const CsvRecord& record) {
+             return record.fields.size() == records[0].fields.size() &&
+                    columns.HasInexactInteger(std::span(record.fields).subspan(1));
+           });
   }
 
   // Whether `record` may be a row once some adjacent fields are joined.

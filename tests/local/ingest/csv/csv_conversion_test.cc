@@ -296,6 +296,32 @@ TEST(CsvConversionTest, RefusesASurplusFieldThatMayBeARowName) {
   EXPECT_EQ(ReadCsv(columns, "id,amount,note\n0,17,late,\n", {.escape = "\""}), "0|17.00|late\n");
 }
 
+TEST(CsvConversionTest, AcceptsATrailingSeparatorIfARowNameWouldGiveAnInvalidInteger) {
+  const std::string columns = "id INTEGER NOT NULL, amount DECIMAL(12,2), fee DOUBLE";
+  for (const auto& [rows, expected] : std::vector<std::array<std::string, 2>>{
+           {"17;1200.55;5.25;\n", "17|1200.55|5.25\n"},
+           {"17;1200,55;5,25;\n", "17|1200.55|5.25\n"},
+           {"17;9999999999;5.25;\n", "17|9999999999.00|5.25\n"},
+           {"17;1200.00;5.25;\n18;17.31;5.5;\n", "17|1200.00|5.25\n18|17.31|5.5\n"}})
+    EXPECT_EQ(ReadCsv(columns, "id;amount;fee\n" + rows), expected);
+  for (const std::string rows : {"0;17.0;1200.5;\n", "0;17;0.30000000000000004;\n"})
+    EXPECT_THAT(ReadCsv(columns, "id;amount;fee\n" + rows), HasSubstr("starts with its name or index"))
+        << rows;
+}
+
+TEST(CsvConversionTest, ConvertsAFractionalIntervalUnitExactlyOrRefusesIt) {
+  for (const auto& [text, expected] :
+       std::vector<std::array<std::string, 2>>{{"1.5 years", "1 year 6 months"},
+                                               {"0.025 decades 0.10 mons", "3 months 3 days"},
+                                               {"1.234 ms 2.0 us", "00:00:00.001236"},
+                                               {"0.25d 1.5m 0.000001s ago", "-06:01:30.000001"},
+                                               {"1.234567", "00:00:01.234567"}})
+    EXPECT_EQ(ReadColumn("INTERVAL", text), expected + "\n");
+  for (const char* text : {"0.08 years", "1.16 years", "0.25 months", "0.25 quarters", "0.29 decades",
+                           "0.001 centuries", "0.0001 millennia", "1 day 1.2345 ms", "1.5 microseconds"})
+    EXPECT_THAT(ReadColumn("INTERVAL", text), HasSubstr("is not a valid INTERVAL")) << text;
+}
+
 TEST(CsvConversionTest, ConvertsAllOfAnIntervalOrRefusesIt) {
   for (const auto& [text, expected] : std::vector<std::array<std::string, 2>>{
            {"1 year 2 mons 3 days -04:05:06.5", "1 year 2 months 3 days -04:05:06.5"},
