@@ -7,4 +7,4 @@
 - **Cost.** That join takes time in proportion to the sum of the frames' sizes, and an `unnest` takes six joins, so both are used only if direct evaluation is not allowed.
 - **Open.** The other refused forms, such as `string_agg` as a window function, `LIMIT` with a subquery and `EXCLUDE GROUP`. Without a corrected form they run as written, as does `unnest`, where a join may change the order of the rows.
 - **Rejected.** Exact aggregates under DuckDB's names would cover all forms, but see only the rounded argument, and so cannot give the terms of `sum(x * y)`.
-- **Tests.** `answer_table_compatibility.moving_average_of_doubles`, `aggregates_over_range_offsets`, `corrections_beside_time_zone_and_collation` and `corrections_beside_unnest`. `corrections_beside_ordered_window_call` is expected to fail.
+- **Tests.** `answer_table_compatibility.moving_average_of_doubles`, `aggregates_over_range_offsets`, `corrections_beside_time_zone_and_collation` and `corrections_beside_unnest`. `corrections_beside_ordered_window_call` and `answer_table_orders.join_under_limit_with_subquery` are expected to fail.

@@ -181,8 +181,25 @@ std::string PrintWithOrderBy(AggregateCall call) {
   return text;
 }
 
+std::string PrintSortedListResult(const AggregateCall& call) {
+  const auto [key, value, filter] = PrintSortedCall(call);
+  return PrintListResult(call,
+                         fmt::format("list_sort(list({}{{k: {}, v: {}}}){})",
+                                     call.is_distinct ? "DISTINCT " : "", key, value, filter),
+                         "v");
+}
+
+// DuckDB accepts no ORDER BY for such a call.
+bool IsDistinctWithOtherKey(AggregateCall call) {
+  if (!call.is_distinct || (call.function != Function::kStringAgg && call.function != Function::kList))
+    return false;
+  const std::vector<SortKey> keys = DetachOrder(call);
+  return !keys.empty() && !AreEqual(keys.front().expression, call.arguments.front());
+}
+
 std::string PrintCall(const AggregateCall& call) {
   if (IsWideSum(call)) return PrintWideSum(call);
+  if (IsDistinctWithOtherKey(call)) return PrintSortedListResult(call);
   return UsesSortKey(call) ? PrintWithSortKey(call) : PrintWithOrderBy(call);
 }
 
@@ -225,9 +242,7 @@ std::optional<std::string> PrintWithArenaState(const AggregateCall& call) {
       return std::nullopt;
     return fmt::format("arg_{0}({1}, {1}){2}", name, value, filter);
   }
-  if (HasProperty(call.function, FunctionProperty::kDependsOnRowOrder))
-    return PrintListResult(
-        call, fmt::format("list_sort(list({}{{k: {}, v: {}}}){})", distinct, key, value, filter), "v");
+  if (HasProperty(call.function, FunctionProperty::kDependsOnRowOrder)) return PrintSortedListResult(call);
   if (!IsQuantileOrMedian(call) && call.function != Function::kMad) return std::nullopt;
   Strings arguments = PrintExpressions(call.arguments);
   arguments.front() = QuoteString(name);

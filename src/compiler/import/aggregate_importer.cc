@@ -48,6 +48,13 @@ ImportedAggregate ImportExtremeOfRow(const Json& json, AggregateCall call,
   return MakeOrderedCall(call, std::move(order), call.arguments.front()->type);
 }
 
+// Whether the binder has wrapped `key`, the sort key of a DISTINCT call on `value`, in a function that
+// applies a collation or normalizes an INTERVAL.
+bool IsCollationKey(const ExpressionPtr& key, const ExpressionPtr& value) {
+  return key->kind == ExpressionKind::kFunction && !AreEqual(key, value) &&
+         (value->kind != ExpressionKind::kCast || !AreEqual(key, value->arguments.front()));
+}
+
 ImportedAggregate ImportOrderedCall(const Json& json, AggregateCall call, std::vector<SortKey> order,
                                     const std::vector<SortKey>& tie_breakers,
                                     const ExpressionImporter& importer) {
@@ -58,7 +65,8 @@ ImportedAggregate ImportOrderedCall(const Json& json, AggregateCall call, std::v
     // With DISTINCT, the sort key must be the argument, which the binder has cast to VARCHAR.
     // For a NULL separator, the binder has replaced the argument by NULL.
     if (call.is_distinct && IsNullConstant(value)) order.clear();
-    if (call.is_distinct && !order.empty()) value = order.front().expression;
+    if (call.is_distinct && !order.empty() && !IsCollationKey(order.front().expression, value))
+      value = order.front().expression;
     if (call.function == Function::kStringAgg)
       call.arguments.push_back(MakeConstant(json.at("function_data").value("separator", ""), kVarcharType));
     return MakeOrderedCall(call, std::move(order), kVarcharType);

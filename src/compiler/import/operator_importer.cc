@@ -114,6 +114,28 @@ bool SelectsValueByOrder(const Json& call) {
   return function == Function::kAnyValue || function == Function::kFirst || function == Function::kLast;
 }
 
+bool ReadsCte(const Json& json, const Json& cte_index) {
+  return json.value("cte_index", Json()) == cte_index ||
+         std::ranges::any_of(json.at("children"),
+                             [&](const Json& child) { return ReadsCte(child, cte_index); });
+}
+
+// Whether the operator `json`, or a descendant, has a call that follows the order of the rows of that CTE.
+bool AggregatesInCteOrder(const Json& json, const Json& cte_index) {
+  const auto follows_input = [](const Json& call) {
+    return !HasValue(call, "order_bys") && call.at("aggregate_type") != "DISTINCT" &&
+           (SelectsValueByOrder(call) || HasProperty(ResolveAggregateFunction(GetString(call, "name")),
+                                                     FunctionProperty::kDependsOnRowOrder));
+  };
+  const auto checks_subquery = [](const Json& call) { return IsSubqueryCheck(call, "count_star"); };
+  if (json.at("type") == "LOGICAL_AGGREGATE_AND_GROUP_BY" && ReadsCte(json, cte_index) &&
+      std::ranges::none_of(json.at("expressions"), checks_subquery) &&
+      std::ranges::any_of(json.at("expressions"), follows_input))
+    return true;
+  return std::ranges::any_of(json.at("children"),
+                             [&](const Json& child) { return AggregatesInCteOrder(child, cte_index); });
+}
+
 // Makes the one call of `window`, any_value() OVER (), return the first value of `input` that is not NULL.
 void SelectFirstValue(PlanAnalyzer& analyzer, Window& window, const Relation& input) {
   auto& [call, frame] = window.calls.front();
@@ -497,7 +519,14 @@ Relation OperatorImporter::ImportCte(const Json& json) {
 Relation OperatorImporter::ImportRecursiveCte(const Json& json) {
   if (HasValue(json, "key_targets")) RefuseConstruct("USING KEY", "aggregate outside the recursive CTE");
   CheckKeys(json, {"column_count", "ctename", "union_all"});
-  const PlanPtr anchor = ProjectColumns(ImportUnorderedChild(json, 0));
+  const Relation anchor_rows = ImportUnorderedChild(json, 0);
+  // The working table has no order.
+  if (options_.list_recursive_rows && !anchor_rows.order.empty() &&
+      AggregatesInCteOrder(json.at("children").at(1), json.at("table_index"))) {
+    RefuseConstruct("an aggregate that depends on the order of the previous step's rows",
+                    "write ORDER BY among its arguments");
+  }
+  const PlanPtr anchor = ProjectColumns(anchor_rows);
   const CorrelationDomain working_table{domain_count_++, MakeColumns(anchor->columns)};
   ctes_[json.at("table_index").get<uint64_t>()] = MakeRelation(AddDomainPlaceholder(builder_, working_table));
   const PlanPtr step = ProjectColumns(ImportUnorderedChild(json, 1));

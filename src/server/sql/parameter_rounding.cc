@@ -78,13 +78,21 @@ class FractionTracer {
 
   ColumnCounts TraceOperator(const json& node) {
     std::vector<ColumnCounts> inputs;
-    for (const json& child : node.at("children")) inputs.push_back(TraceOperator(child));
+    for (const json& child : node.at("children")) {
+      inputs.push_back(TraceOperator(child));
+      if (node.at("type") == "LOGICAL_MATERIALIZED_CTE" && inputs.size() == 1)
+        cte_counts_[node.at("table_index")] = inputs.front();
+    }
     input_counts_ = inputs.size() == 1 ? inputs.front() : std::nullopt;
     std::map<json, size_t> outputs = column_digit_counts_;
     std::map<std::string, std::vector<size_t>> member_counts;
     for (const auto& [key, member] : node.items()) {
       if (key == "children") continue;
+      size_t operand_index = 0;
       for (const json* expression : ListOuterExpressions(member)) {
+        // Each condition of a join has an operand over each input.
+        if (inputs.size() == 2)
+          input_counts_ = key == "conditions" ? inputs[operand_index++ % 2] : std::nullopt;
         const size_t count = member_counts[key].emplace_back(TraceExpression(*expression));
         const json& type = GetType(*expression);
         if (HoldsFraction(type)) outputs[type] = std::max(outputs[type], count);
@@ -94,8 +102,8 @@ class FractionTracer {
     return GetOutputCounts(node, inputs, member_counts["groups"], member_counts["expressions"]);
   }
 
-  static ColumnCounts GetOutputCounts(const json& node, const std::vector<ColumnCounts>& inputs,
-                                      const ColumnCounts& groups, const ColumnCounts& expressions) {
+  ColumnCounts GetOutputCounts(const json& node, const std::vector<ColumnCounts>& inputs,
+                               const ColumnCounts& groups, const ColumnCounts& expressions) {
     static const std::set<std::string> kRowSelectors = {"LOGICAL_FILTER", "LOGICAL_ORDER_BY", "LOGICAL_LIMIT",
                                                         "LOGICAL_DISTINCT"};
     static const std::set<std::string> kPairingJoins = {"INNER", "LEFT", "RIGHT", "FULL", "SINGLE"};
@@ -108,6 +116,11 @@ class FractionTracer {
     if (type == "LOGICAL_GET" && node.at("name") == "seq_scan")
       return std::vector<size_t>(std::max<size_t>(node.at("column_indexes").size(), 1));
     if (type == "LOGICAL_PROJECTION") return expressions;
+    if (type == "LOGICAL_MATERIALIZED_CTE") return inputs.at(1);
+    if (type == "LOGICAL_CTE_REF") {
+      const ColumnCounts& counts = cte_counts_[node.at("cte_index")];
+      return counts && counts->size() == node.at("chunk_types").size() ? counts : std::nullopt;
+    }
     if (type == "LOGICAL_AGGREGATE_AND_GROUP_BY" && node.at("grouping_functions").empty())
       return concatenate(groups, expressions);
     if (type == "LOGICAL_WINDOW") return concatenate(inputs.front(), expressions);
@@ -190,7 +203,8 @@ class FractionTracer {
   const std::set<std::string>& type_names_;
   const Constants constants_;
   const size_t digit_count_;
-  ColumnCounts input_counts_;  // of the only input of the current operator
+  ColumnCounts input_counts_;                // of the input that the current expression reads
+  std::map<json, ColumnCounts> cte_counts_;  // by table index
   // By type. Without input_counts_, a reference counts as any value of its type that an earlier operator
   // computes.
   std::map<json, size_t> column_digit_counts_;

@@ -1,8 +1,8 @@
 """A column of an answer table keeps its name and type across policies and business dates."""
 
 from changing_answer_tables import DATES, check_error, open_report, run_report, start_loans
-from clients import check_sql, execute_sql, open_connection
-from support import Federation, check_success, wait_until
+from clients import check_sql, describe_statement, execute_sql, open_connection
+from support import Federation, check_condition, check_success, wait_until
 
 
 def case_policy_drops_table_of_report(federation: Federation) -> None:
@@ -18,8 +18,8 @@ def case_policy_drops_table_of_report(federation: Federation) -> None:
             "policy", "accept", "changed/federation.toml", organization=organization
         )
         check_success(vote, "the vote")
-    probe_file = federation.write_query("SELECT count(*) FROM credits")
-    wait_until(lambda: federation.run_command("explain", probe_file).exit_code == 0, 90)
+    log_path = federation.state_directory / "a/coordinator.log"
+    wait_until(lambda: log_path.read_text().count("node_started") > 1, 90)
     federation.wait_until_healthy("a")
     with open_connection(federation) as connection:
         check_error(execute_sql(connection, "SELECT count(*) FROM loans"), "42P01")
@@ -50,3 +50,40 @@ def case_labels_that_differ_in_case(federation: Federation) -> None:
     with open_connection(federation) as connection:
         check_sql(connection, "SELECT #2, #3 FROM answers.pivoted", None, [(1, None), (1, 7)])
         check_sql(connection, "SELECT #2, #3 FROM answers.counted", None, [(None, 1), (7, 1)])
+
+
+def case_earlier_values_of_retyped_column(federation: Federation) -> None:
+    """A date from before a column changed its type keeps its values, or fails with 22000."""
+    first_sql = """SELECT (due + INTERVAL 1734 MILLISECOND)::TIMESTAMP_MS AS booked, '16777217' AS code,
+                          (due + INTERVAL 5 HOUR)::TIMESTAMP_S AS opening FROM loans WHERE id = 0"""
+    second_sql = """SELECT due::TIMESTAMP_S AS booked, id::FLOAT AS code, make_time(id, 0, 0) AS opening
+                    FROM loans WHERE id = 0"""
+    expected_values = {
+        "booked": "2027-01-01 00:00:01.734",
+        "code": "16777217",
+        "opening": "2027-01-01 05:00:00",
+    }
+    with open_report(federation, first_sql) as connection:
+        sql = f"SELECT {{}} FROM answers.report WHERE business_date = '{DATES[0]}'"
+        for column, value in expected_values.items():
+            check_sql(connection, sql.format(column), None, [(value,)])
+        run_report(federation, second_sql, DATES[1])
+        outcomes = {column: execute_sql(connection, sql.format(column)) for column in expected_values}
+    changed_values = {
+        column: outcome
+        for column, outcome in outcomes.items()
+        if outcome != [(expected_values[column],)] and not str(outcome).startswith("error 22000")
+    }
+    check_condition(not changed_values, f"{expected_values} or the error 22000", changed_values)
+
+
+def case_parameter_type_of_text_output(federation: Federation) -> None:
+    """A value that a client read as text can be the parameter of a comparison with its column."""
+    report_sql = "SELECT (id + 4.1)::FLOAT AS rate, due::TIMESTAMP_MS AS booked FROM loans"
+    with open_report(federation, report_sql) as connection:
+        for column in ("rate", "booked"):
+            result = describe_statement(
+                connection, b"", f"SELECT {column} FROM answers.report WHERE {column} = $1"
+            )
+            type_oids = (result.ftype(0), result.param_type(0))
+            check_condition(type_oids[0] == type_oids[1], "equal types of output and parameter", type_oids)

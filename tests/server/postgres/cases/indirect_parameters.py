@@ -2,9 +2,9 @@
 
 from decimal import Decimal
 
-from changing_answer_tables import check_error, open_report
+from changing_answer_tables import DATES, check_error, open_report
 from clients import check_sql, execute_sql
-from support import Federation
+from support import Federation, check_condition
 
 REPORT_SQL = "SELECT id, (id * 0.25)::DECIMAL(9,2) AS share FROM loans"
 
@@ -64,3 +64,39 @@ def case_text_beside_date_call(federation: Federation) -> None:
         check_error(execute_sql(connection, sql.format("USING (business_date)"), [value]), "42P18")
         for call in ("date((p.business_date))", "DATE (trim(p.business_date))", "main.date(p.business_date)"):
             check_sql(connection, sql.format(f"ON r.business_date = {call}"), [value], [(10,)])
+
+
+def case_two_text_parameters_in_cte(federation: Federation) -> None:
+    """The fraction of one text parameter does not refuse the exact conversion of another."""
+    sql = """WITH p AS (SELECT %b AS day, %b AS threshold)
+             SELECT count(*) FROM answers.report, p WHERE business_date = day AND share > threshold::DOUBLE"""
+    with open_report(federation, "SELECT id * 0.5::DOUBLE AS share FROM loans") as connection:
+        check_sql(connection, sql, [DATES[0], "2"], [(5,)])
+        check_sql(connection, sql, [DATES[0], "1.5"], [(6,)])
+
+
+def case_cast_of_column_beside_parameter(federation: Federation) -> None:
+    """A cast of a column to NUMERIC runs beside a parameter that only a filter reads."""
+    sql = """WITH p AS (SELECT %s AS threshold)
+             SELECT round(avg(share)::numeric, 2)::VARCHAR FROM answers.report, p WHERE share > threshold"""
+    with open_report(federation, "SELECT id * 0.5::DOUBLE AS share FROM loans") as connection:
+        check_sql(connection, sql, [1.25], [("3.00",)])
+        check_sql(connection, sql, [1.2345], [("3.00",)])
+
+
+def case_join_with_text_parameters(federation: Federation) -> None:
+    """The condition of a join is checked for the parameter that it converts."""
+    sql = """WITH p AS (SELECT %b AS label, %b AS k)
+             SELECT count(label) FROM answers.report JOIN p ON id = k AND name <> label"""
+    with open_report(federation, "SELECT id, name FROM loans") as connection:
+        check_sql(connection, sql, ["1.5", "2"], [(1,)])
+        check_error(execute_sql(connection, sql, ["2", "1.5"]), "42P18")
+
+
+def case_cast_of_product_with_column(federation: Federation) -> None:
+    """A product of a column and a parameter keeps its digits under NUMERIC, or is refused."""
+    sql = "SELECT (share * %s)::numeric FROM answers.report WHERE id = 1"
+    with open_report(federation, REPORT_SQL) as connection:
+        outcome = execute_sql(connection, sql, [Decimal("0.12345")])
+    is_correct = outcome == [(Decimal("0.0308625"),)] or str(outcome).startswith("error 42P18")
+    check_condition(is_correct, "0.0308625 or the error 42P18", outcome)
