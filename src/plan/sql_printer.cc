@@ -286,6 +286,7 @@ class WindowCallPrinter {
     }
     if (IsWideSum(call)) return PrintWideWindowSum(call, frame);
     const std::string clause = PrintClause(partitions_, window_.order, frame);
+    if (call.function == Function::kStringAgg) return PrintWithOrderBy(call) + " " + clause;
     const bool covers_partition = !frame.excludes_current_row &&
                                   ((!frame.start && !frame.end) || (frame.is_range && window_.order.empty()));
     if (call.is_reproducible && call.is_distinct && (covers_partition || (frame.is_range && !frame.start)))

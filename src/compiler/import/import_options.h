@@ -16,7 +16,8 @@ struct ImportOptions {
   // The order of a subquery also breaks the ties of an ORDER BY, of an ordered call, and of arg_min, arg_max
   // and mode. On shares, each further sort key would have a cost.
   bool breaks_ties_by_input_order = false;
-  // Accepts TIMESTAMPTZ, in the time zone of the databases, and the collations of cleartext_types.h.
+  // Accepts TIMESTAMPTZ, in the time zone of the databases, and the collations of cleartext_types.h. Also
+  // string_agg as a window function, and a LIMIT or OFFSET that is a subquery.
   bool permits_cleartext_types = false;
   // Accepts any aggregate over a RANGE or GROUPS offset (joined_frames.h), and lists and series of variable
   // length (variable_lists.h).

@@ -20,6 +20,7 @@
 #include "compiler/import/table_functions.h"
 #include "compiler/import/variable_lists.h"
 #include "plan/expression_traits.h"
+#include "plan/ordered_call.h"
 
 namespace tercet::importer {
 namespace {
@@ -96,6 +97,46 @@ void InheritOrder(Window& window, const std::vector<SortKey>& order) {
   const bool reads_frame = call.function == Function::kLastValue || call.function == Function::kNthValue ||
                            call.function == Function::kFirstValue;
   if (frame.is_range && reads_frame) frame = {.is_range = false, .end = std::nullopt};
+}
+
+bool IsPlainStringAggregate(const Json& call) {
+  return call.at("type") == "WINDOW_AGGREGATE" && !HasValue(call, "distinct") &&
+         !HasValue(call, "ignore_nulls") && call.at("exclude_clause") == "NO_OTHER" &&
+         ResolveAggregateFunction(GetString(call, "name")) == Function::kStringAgg;
+}
+
+// Like ImportWindowCall, for string_agg. `input_order` breaks the ties of the window's order.
+Window ImportOrderedWindowCall(const Json& json, const ExpressionImporter& importer,
+                               const std::vector<SortKey>& input_order) {
+  Json counting = json;
+  counting["name"] = "count";
+  for (const char* key : {"function_data", "arg_orders"}) counting.erase(key);
+  Window window = ImportWindowCall(counting, importer);
+  auto& [call, frame] = window.calls.front();
+  call.function = Function::kStringAgg;
+  call.arguments = {call.arguments.at(0),
+                    MakeConstant(json.at("function_data").value("separator", ""), kVarcharType)};
+  // DuckDB visits the rows of a frame in the window's order, which has no ties in a ROWS frame.
+  if (!HasValue(json, "arg_orders") && !frame.is_range && (frame.start || frame.end)) return window;
+  std::vector<SortKey> order;
+  if (HasValue(json, "arg_orders")) order = importer.ImportOrder(json.at("arg_orders"));
+  std::ranges::copy(window.order, std::back_inserter(order));
+  std::ranges::copy(input_order, std::back_inserter(order));
+  order.push_back({call.arguments.front()});
+  call = AttachOrder(call, order);
+  return window;
+}
+
+// The LIMIT or OFFSET `json` as a HUGEINT, which is `default_value` for NULL. A negative one fails.
+ExpressionPtr ImportLimitExpression(const Json& json, const ExpressionImporter& importer,
+                                    int64_t default_value) {
+  if (json.at("type") != "EXPRESSION_VALUE")
+    return MakeConstant(BigInt(ImportLimitValue(json).value_or(default_value)), kHugeintType);
+  const ExpressionPtr value =
+      MakeCast(importer.ImportExpression(json.at("expression")), ParseType("UBIGINT"));
+  return MakeFunction(Function::kCoalesce,
+                      {MakeCast(value, kHugeintType), MakeConstant(BigInt(default_value), kHugeintType)},
+                      kHugeintType);
 }
 
 // The groups that belong to every set.
@@ -401,7 +442,9 @@ Relation OperatorImporter::ImportWindow(const Json& json) {
       !domains_.empty() && HasPlaceholder(input.plan) ? domains_.back().values.size() : 0;
   std::vector<Window> sorting_windows;
   for (const Json& call : json.at("expressions")) {
-    Window window = ImportWindowCall(call, importer);
+    Window window = options_.permits_cleartext_types && IsPlainStringAggregate(call)
+                        ? ImportOrderedWindowCall(call, importer, input.order)
+                        : ImportWindowCall(call, importer);
     const std::optional<RangeBounds> bounds = ImportRangeBounds(call, importer);
     if (window.partitions.size() > domain_width || !window.order.empty()) {
       sorting_windows.push_back(window);
@@ -473,6 +516,21 @@ Relation OperatorImporter::ImportOrder(const Json& json) {
 Relation OperatorImporter::ImportLimit(const Json& json) {
   CheckKeys(json, {"limit_val", "offset_val"});
   Relation result = ImportOperator(json.at("children").at(0));
+  const auto is_computed = [&](const char* key) { return json.at(key).at("type") == "EXPRESSION_VALUE"; };
+  if (options_.permits_cleartext_types && (is_computed("limit_val") || is_computed("offset_val")) &&
+      !HasPlaceholder(result.plan)) {
+    const ExpressionImporter importer = MakeImporter(result);
+    const ExpressionPtr offset = ImportLimitExpression(json.at("offset_val"), importer, 0);
+    const ExpressionPtr end = MakeFunction(
+        Function::kAdd, {offset, ImportLimitExpression(json.at("limit_val"), importer, INT64_MAX)},
+        kHugeintType);
+    const PlanPtr numbered = builder_.AddRowNumber(RemoveOrder(result.plan), {}, result.order);
+    const ExpressionPtr position = MakeCast(MakeColumn(numbered->columns.back()), kHugeintType);
+    result.plan =
+        MakeFilter(numbered, MakeConjunction({MakePredicate(Function::kLessEqual, {position, end}),
+                                              MakePredicate(Function::kGreater, {position, offset})}));
+    return result;
+  }
   result.plan = ApplyLimit(RestoreOrder(result), ImportLimitValue(json.at("limit_val")),
                            ImportLimitValue(json.at("offset_val")).value_or(0));
   return result;

@@ -7,7 +7,7 @@ from clients import check_sql, execute_sql, open_connection
 from support import Federation, check_condition, check_success
 
 # The importer refuses this LIMIT, so DuckDB evaluates the statement as written.
-DIRECT_TABLE = "(FROM answers.report LIMIT (SELECT 100))"
+DIRECT_TABLE = "(FROM answers.report LIMIT 100 PERCENT)"
 
 
 def case_row_order(federation: Federation) -> None:
@@ -74,7 +74,7 @@ def case_forms_that_reports_refuse(federation: Federation) -> None:
         'SELECT id FROM {} ORDER BY name COLLATE "C" DESC LIMIT 1': 7,
         "SELECT count(*) FROM (FROM {} LIMIT (SELECT 3))": 3,
         "SELECT max(lpad('', id, 'x')) FROM {}": "x" * 9,
-        "SELECT floor(cbrt(3375 + min(id))) FROM (FROM {} LIMIT (SELECT 100))": 15,
+        "SELECT floor(cbrt(3375 + min(id))) FROM (FROM {} LIMIT 100 PERCENT)": 15,
     }
     corrected_statements = [
         "SELECT sum(id * 0.1::DOUBLE) FROM {}",

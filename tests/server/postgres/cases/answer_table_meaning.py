@@ -79,7 +79,7 @@ def case_columns_that_an_answer_holds_as_text(federation: Federation) -> None:
             "14:00:00",
         ),
         "SELECT count(*) FROM {} WHERE duration > '9 days' AND rate > 10 AND opening > '9:00'": (4,),
-        "SELECT max(rate), max(duration) FROM {} WHERE id < (FROM range(9, 10) LIMIT (SELECT 1))": (
+        "SELECT max(rate), max(duration) FROM {} WHERE id < (FROM range(9, 10) LIMIT 100 PERCENT)": (
             "12.1",
             "12 days",
         ),

@@ -35,7 +35,7 @@ def case_median_beside_collation(federation: Federation) -> None:
 
 def case_median_evaluated_as_written(federation: Federation) -> None:
     """A LIMIT that is a subquery selects the evaluation as written."""
-    check_medians_are_null(federation, "", "LIMIT (SELECT 100)")
+    check_medians_are_null(federation, "", "LIMIT 100 PERCENT")
 
 
 def case_median_in_recursive_statement(federation: Federation) -> None:
@@ -87,7 +87,7 @@ def case_other_calls_over_inverted_frame(federation: Federation) -> None:
 def case_ordered_bounds_beside_collation(federation: Federation) -> None:
     """A frame that precedes the current row, or has an interval, is evaluated as written."""
     sql = """SELECT min(c), max(c) FROM (SELECT count(*) OVER (ORDER BY {}) AS c
-             FROM (FROM answers.report LIMIT (SELECT 100)) WHERE code COLLATE "C" > '')"""
+             FROM (FROM answers.report LIMIT 100 PERCENT) WHERE code COLLATE "C" > '')"""
     with open_report(federation, REPORT_SQL) as connection:
         for window, expected_row in (
             ("id ROWS BETWEEN 3 PRECEDING AND 1 PRECEDING", (0, 3)),
