@@ -133,7 +133,8 @@ std::string VerifySnapshots(const CoordinatorContext& context, SnapshotReplicas&
   }));
 }
 
-// The large public tables that this organization supplies if, or since, it replaces their publisher.
+// The large public tables that this organization supplies if, or since, it replaces their publisher. A
+// replaced party may never carry its snapshots over to a later policy, and no batch reads them until it does.
 std::vector<LoggedSnapshot> ListStandbyCopies(const CoordinatorContext& context) {
   const std::optional<PartyReplacement>& replacement = context.federation.replacement;
   if (context.organization != (replacement ? replacement->successor : context.federation.standby_party))
@@ -142,7 +143,8 @@ std::vector<LoggedSnapshot> ListStandbyCopies(const CoordinatorContext& context)
     std::vector<LoggedSnapshot> snapshots;
     for (const auto& [version, snapshot] : state.GetSnapshots()) {
       if (!snapshot.is_dropped && !snapshot.record->public_rows && snapshot.record->public_segments &&
-          (replacement ? snapshot.owner == replacement->replaced_party
+          (replacement ? snapshot.owner == replacement->replaced_party &&
+                             snapshot.policy_hashes.contains(context.federation.policy_hash)
                        : context.FindParty(snapshot.owner).has_value()))
         snapshots.push_back(snapshot);
     }

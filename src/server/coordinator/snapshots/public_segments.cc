@@ -99,6 +99,7 @@ std::optional<SegmentSources> FindSources(const CoordinatorContext& context, con
   std::string cause =
       fmt::format("waiting for a worker of {} that has table {}", snapshot.owner, snapshot.record->table);
   for (const std::string& holder : ListHolders(context, snapshot.owner)) {
+    if (!context.federation.organizations.contains(holder)) continue;  // the publisher has left
     try {
       const SegmentLocations locations =
           CallMethod(context.transport, context.GetCoordinatorEndpoint(holder), kLocatePublicSegments,
