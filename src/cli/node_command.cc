@@ -14,6 +14,7 @@
 #include "server/encryption/encryption_heartbeats.h"
 #include "server/encryption/state_directory.h"
 #include "server/node/node.h"
+#include "server/node/voting_node.h"
 
 namespace tercet {
 namespace {
@@ -58,7 +59,8 @@ void RunNode(const std::filesystem::path& config_path) {
   RetrySmallAllocations();
   {
     const std::jthread heartbeats = StartEncryptionHeartbeats(config);
-    EnableStateEncryption(config_path.parent_path(), config.state_directory);
+    EnableStateEncryption(config_path.parent_path(), config.state_directory,
+                          [&] { return TryStartWitnessVoter(config); });
   }
   const std::unique_ptr<Node> node = StartNodeWithRetries(config, signals);
   if (!node) return;

@@ -14,6 +14,7 @@
 #include "local/snapshot/segment_store.h"
 #include "server/encryption/data_key_file.h"
 #include "server/failover/mirrored_files.h"
+#include "server/node/node.h"
 
 namespace tercet {
 namespace {
@@ -128,14 +129,16 @@ std::optional<std::string> LoadStateKey(const fs::path& config_directory, const 
   return data_key;
 }
 
-void EnableStateEncryption(const fs::path& config_directory, const fs::path& state_directory) {
+void EnableStateEncryption(const fs::path& config_directory, const fs::path& state_directory,
+                           const std::function<std::unique_ptr<Node>()>& start_voter) {
   const std::optional<std::string> data_key = LoadStateKey(config_directory, state_directory);
   if (!data_key) return CheckFilesArePlaintext(config_directory, state_directory);
   std::list<DirectoryLock> locks;  // each that a running node may hold
   locks.emplace_back(state_directory);
-  for (const fs::path& directory : {state_directory / kVoterDirectoryName, state_directory / "segments"}) {
-    if (fs::exists(directory)) locks.emplace_back(directory);
-  }
+  if (fs::exists(state_directory / "segments")) locks.emplace_back(state_directory / "segments");
+  const fs::path voter_directory = state_directory / kVoterDirectoryName;
+  std::optional<DirectoryLock> voter_lock;
+  if (fs::exists(voter_directory)) voter_lock.emplace(voter_directory);
   const auto encryption = std::make_shared<const StateEncryption>(
       StateEncryption{{state_directory / "", fs::canonical(state_directory) / ""}, *data_key});
   const fs::path marker_path = state_directory / fmt::format("{}{}", kMarkerPrefix, ComputeKeyId(*data_key));
@@ -149,6 +152,14 @@ void EnableStateEncryption(const fs::path& config_directory, const fs::path& sta
     paths = ListPlaintextFiles(*encryption, config_directory, state_directory, has_marker);
   spdlog::info("event=encryption_enabled data_key_id={} plaintext_files={}", ComputeKeyId(*data_key),
                paths.size());
+  const auto is_voter_file = [&](const fs::path& path) { return path.parent_path() == voter_directory; };
+  for (const fs::path& path : paths) {
+    if (is_voter_file(path)) EncryptFile(path);
+  }
+  std::erase_if(paths, is_voter_file);
+  if (paths.empty()) return;
+  voter_lock.reset();
+  const std::unique_ptr<Node> voter = start_voter();
   RunInParallel(paths.size(), [&](size_t index) { EncryptFile(paths[index]); }, kMaxConcurrentFiles);
 }
 

@@ -208,4 +208,14 @@ std::unique_ptr<Node> StartVotingNode(const NodeConfig& config, const NodeOption
   return std::make_unique<VotingNode>(config, options, std::move(start_services));
 }
 
+std::unique_ptr<Node> TryStartWitnessVoter(const NodeConfig& config) {
+  if (config.role != Role::kWorker || config.voter_addresses.empty()) return nullptr;
+  try {
+    return StartVotingNode(config, {}, [](const NodeConfig&, const NodeOptions&) { return nullptr; });
+  } catch (const std::exception& error) {
+    spdlog::warn("event=voter_not_started cause={:?}", error.what());  // StartNode retries or reports it
+    return nullptr;
+  }
+}
+
 }  // namespace tercet

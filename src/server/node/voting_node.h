@@ -14,4 +14,7 @@ using ServiceFactory = std::function<std::unique_ptr<Node>(const NodeConfig&, co
 std::unique_ptr<Node> StartVotingNode(const NodeConfig& config, const NodeOptions& options,
                                       ServiceFactory start_services);
 
+// The voter of a witness, without the worker's services. Null for any other node, or if it fails to start.
+std::unique_ptr<Node> TryStartWitnessVoter(const NodeConfig& config);
+
 }  // namespace tercet
