@@ -103,7 +103,9 @@ TEST_F(SizeStatisticsTest, NoStatisticCountsTheRowsOfAChosenAmount) {
         "x > 4711 AND x < 4712", "(x - 4711.13) * (x - 4711.13) < 0.0001", "x + 1 = 4712.13",
         "round(x) = 4711", "x % 4711.13 = 0", "x % 1000000 = 4711.13", "ln(x) > 8.4576 AND x < 4711.14",
         "1 / (x - 4711.125) > 100", "sign(x - 4711.13) = 0", "x::VARCHAR LIKE '4711%'",
-        "rate BETWEEN 0.04711 AND 0.04712"})
+        "rate BETWEEN 0.04711 AND 0.04712", "TRY_CAST((x - 4711.13) * 10000 AS TINYINT) IS NOT NULL",
+        "TRY(((x - 4711.13) * 10000)::TINYINT) IS NOT NULL",
+        "TRY_CAST((x - 4711.13) * 10000 AS TINYINT) > -9"})
     EXPECT_THAT(describe_rows(condition), Not(Contains(HasSubstr("where")))) << condition;
   for (const char* condition :
        {"x > 0", "x BETWEEN 1000 AND 5000", "rate BETWEEN 0.01 AND 0.05", "x * rate > 100", "abs(x) > 1000",

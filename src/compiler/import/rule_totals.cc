@@ -64,20 +64,15 @@ void CheckValueCount(const std::vector<Summand>& summands, size_t max_count = kM
     throw UserError("that many terms in the arguments of one aggregate; split the query");
 }
 
-// The divisions of the sums and differences of several values of `summands`.
-std::vector<Division> ListDifferences(const std::vector<Summand>& summands) {
-  CheckValueCount(summands);
-  std::vector<Division> divisions = ListDivisions(summands);
-  std::erase_if(divisions, [](const Division& division) { return division.value_count < 2; });
+// The divisions of the sums and differences of several values of one of `groups`.
+std::vector<Division> ListDifferences(const std::vector<std::vector<Summand>>& groups) {
+  std::vector<Division> divisions;
+  for (const std::vector<Summand>& summands : groups) {
+    CheckValueCount(summands);
+    std::ranges::copy_if(ListDivisions(summands), std::back_inserter(divisions),
+                         [](const Division& division) { return division.value_count > 1; });
+  }
   return divisions;
-}
-
-// `summand`, its terms and its operands.
-std::vector<Summand> ListParts(const Summand& summand, const TermCollector& collector) {
-  std::vector<Summand> parts = collector.terms;
-  parts.push_back(summand);
-  std::ranges::copy(collector.operands, std::back_inserter(parts));
-  return parts;
 }
 
 // The value of `term`, without its factor, or NULL where one of its conditions fails.
@@ -86,10 +81,18 @@ ExpressionPtr MakeTermValue(const Summand& term) {
   return MakeCase({CombineConditions(term.conditions), term.value, MakeConstant({}, term.value->type)});
 }
 
-// The ranges of the steps of `collector`, in which NULL counts as 0.
-std::vector<StepRange> ListStepRanges(const TermCollector& collector) {
+// The terms of all `arguments`, as ListSimpleTerms gives them.
+std::vector<Summand> ListAllSimpleTerms(const ExposedRows& rows, const std::vector<Summand>& arguments) {
+  std::vector<Summand> terms;
+  for (const Summand& argument : arguments)
+    std::ranges::copy(ListSimpleTerms(rows, argument), std::back_inserter(terms));
+  return terms;
+}
+
+// The ranges of `steps`, in which NULL counts as 0.
+std::vector<StepRange> ListStepRanges(const std::vector<Summand>& steps) {
   std::vector<StepRange> ranges;
-  for (Summand step : collector.steps) {
+  for (Summand step : steps) {
     step.value = MakeFunction(kCoalesce, {step.value, MakeZero(step.value->type)}, step.value->type);
     const ExpressionPtr value = MakeTermValue(step);
     ranges.push_back({value, value});
@@ -161,14 +164,15 @@ class TermCarrier {
                         std::back_inserter(terms));
     }
     if (terms.empty()) return {};
-    if (std::vector<Summand> columns = ListCancellableColumns(inner_rows_, terms); !columns.empty()) {
-      terms = std::move(columns);
-      is_required = true;
-    }
+    std::vector<std::vector<Summand>> groups = ListCancellableColumns(inner_rows_, terms);
+    is_required |= !groups.empty();
+    if (groups.empty()) groups = {terms};
     std::vector<ExpressionPtr> row_counts;
-    for (const Summand& count : inner_->AddDifferenceCounts(terms, is_required))
-      row_counts.push_back(MakeTermValue(count));
-    for (const Division& division : is_required ? ListDifferences(terms) : std::vector<Division>())
+    for (const std::vector<Summand>& group : groups) {
+      for (const Summand& count : inner_->AddDifferenceCounts(group, is_required))
+        row_counts.push_back(MakeTermValue(count));
+    }
+    for (const Division& division : is_required ? ListDifferences(groups) : std::vector<Division>())
       row_counts.push_back(MakeCast(division.MakeContribution(), kBigintType));
     std::vector<Summand> counts;
     for (const ExpressionPtr& row_count : row_counts) {
@@ -180,8 +184,9 @@ class TermCarrier {
     return counts;
   }
 
-  // The ranges of the steps within those of `summands` that are outputs of the source.
+  // The ranges of the cancellable steps within those of `summands` that are outputs of the source.
   std::vector<StepRange> AddStepRanges(const std::vector<Summand>& summands) {
+    const std::vector<Summand> terms = ListAllSimpleTerms(inner_rows_, ListSourceArguments());
     std::vector<StepRange> ranges;
     for (const Summand& summand : summands) {
       const std::optional<AggregateCall> call = FindCall(summand.value);
@@ -189,7 +194,8 @@ class TermCarrier {
       const Summand argument = ParseSummand(call->arguments[0], inner_rows_.definitions);
       const TermCollector collector(inner_rows_, argument);
       std::vector<StepRange> inner_ranges = inner_->AddStepRanges(ListParts(argument, collector));
-      std::ranges::copy(ListStepRanges(collector), std::back_inserter(inner_ranges));
+      std::ranges::copy(ListStepRanges(ListCancellableSteps(inner_rows_, argument, terms)),
+                        std::back_inserter(inner_ranges));
       const auto add_extreme = [&](Function function, const ExpressionPtr& value) {
         const AggregateCall extreme{.function = function, .arguments = {nullptr}, .filter = call->filter};
         return MakeTermValue({.conditions = summand.conditions, .value = AddOutput(extreme, value)});
@@ -215,6 +221,16 @@ class TermCarrier {
     if (index < aggregate_->groups.size()) return AggregateCall{kMin, {aggregate_->groups[index]}};
     const AggregateCall& call = aggregate_->calls[index - aggregate_->groups.size()];
     return IsCount(call) ? std::nullopt : std::optional(call);
+  }
+
+  // The first arguments of what computes the source's outputs.
+  std::vector<Summand> ListSourceArguments() const {
+    std::vector<Summand> arguments;
+    for (const PlanColumn& column : source_->columns) {
+      if (const std::optional<AggregateCall> call = FindCall(MakeColumn(column)))
+        arguments.push_back(ParseSummand(call->arguments[0], inner_rows_.definitions));
+    }
+    return arguments;
   }
 
   std::vector<ExpressionPtr> AddTerms(const ExpressionPtr& value) {
@@ -330,6 +346,20 @@ void AppendTermSums(const std::vector<Summand>& terms, bool has_known_term,
   }
 }
 
+// The ranges of the cancellable steps of `arguments`, which are all those of one aggregate.
+std::vector<StepRange> ListArgumentSteps(const ExposedRows& rows, const std::vector<Summand>& arguments,
+                                         TermCarrier& carrier) {
+  const std::vector<Summand> terms = ListAllSimpleTerms(rows, arguments);
+  std::vector<StepRange> ranges;
+  for (const Summand& argument : arguments) {
+    std::ranges::copy(ListStepRanges(ListCancellableSteps(rows, argument, terms)),
+                      std::back_inserter(ranges));
+    std::ranges::copy(carrier.AddStepRanges(ListParts(argument, TermCollector(rows, argument))),
+                      std::back_inserter(ranges));
+  }
+  return ranges;
+}
+
 }  // namespace
 
 RuleTotals ListRuleTotals(const Aggregate& aggregate, const PlanPtr& input, const PlanPtr& scan,
@@ -340,6 +370,7 @@ RuleTotals ListRuleTotals(const Aggregate& aggregate, const PlanPtr& input, cons
   std::vector<Summand> summands;
   std::vector<Summand> operands;
   std::vector<Summand> simple_terms;
+  std::vector<Summand> arguments;
   for (const AggregateCall& call : aggregate.calls) {
     const bool is_sum = call.function == kSum || call.function == kAvg;
     if (is_sum || IsCount(call))
@@ -353,10 +384,11 @@ RuleTotals ListRuleTotals(const Aggregate& aggregate, const PlanPtr& input, cons
     if (is_sum) AppendTermSums(collector.terms, collector.has_known_term, totals.term_sums);
     if (is_sum) std::ranges::copy(ListSimpleTerms(rows, argument), std::back_inserter(simple_terms));
     if (!is_sum) carrier.ExpandSummands({argument});  // refuses a known term
-    std::ranges::copy(ListStepRanges(collector), std::back_inserter(totals.steps));
-    std::ranges::copy(carrier.AddStepRanges(ListParts(argument, collector)),
-                      std::back_inserter(totals.steps));
+    arguments.push_back(argument);
   }
+  // No other call cancels the steps of a single sum.
+  if (aggregate.calls.size() != 1 || aggregate.calls.front().function != kSum)
+    totals.steps = ListArgumentSteps(rows, arguments, carrier);
   for (Summand& summand : summands) {
     if (const Summand unscaled = RemoveFactors(rows, summand); unscaled.value) summand = unscaled;
   }
@@ -374,13 +406,15 @@ RuleTotals ListRuleTotals(const Aggregate& aggregate, const PlanPtr& input, cons
   const std::vector<Summand> inner_terms = carrier.ExpandSummands(summands);
   const std::vector<ExpressionPtr> values = ListValues(summands);
   CheckValueCount(inner_terms);
-  const std::vector<Summand> columns = ListCancellableColumns(rows, simple_terms);
-  totals.column_divisions = ListDifferences(columns);
+  std::vector<std::vector<Summand>> groups = ListCancellableColumns(rows, simple_terms);
+  totals.column_divisions = ListDifferences(groups);
   // Of many terms only pairs are combined, although several can be subtotals of one column.
-  const bool has_many_terms = ListValues(inner_terms).size() > kMaxCombinedValueCount;
-  for (const Summand& count : carrier.AddDifferenceCounts(columns.empty() ? simple_terms : columns,
-                                                          !columns.empty() || has_many_terms))
-    totals.column_divisions.push_back(ListDivisions({count}).front());
+  const bool is_required = !groups.empty() || ListValues(inner_terms).size() > kMaxCombinedValueCount;
+  if (groups.empty()) groups = {simple_terms};
+  for (const std::vector<Summand>& group : groups) {
+    for (const Summand& count : carrier.AddDifferenceCounts(group, is_required))
+      totals.column_divisions.push_back(ListDivisions({count}).front());
+  }
   totals.input = carrier.BuildPlan();
   totals.divisions = ListDivisions(summands);
   if (!std::ranges::equal(ListValues(inner_terms), values, AreEqual)) {

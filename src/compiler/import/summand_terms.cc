@@ -1,8 +1,10 @@
 #include "compiler/import/summand_terms.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 
+#include "compiler/lineage/literals.h"
 #include "plan/expression_traits.h"
 
 namespace tercet {
@@ -43,6 +45,84 @@ bool IsProductOfColumns(const ExposedRows& rows, const Summand& term) {
            (IsCallOf(part.value, {kMultiply}) && std::ranges::all_of(part.value->arguments, reads_table));
   });
 }
+
+// `summand`, its terms and its operands.
+std::vector<Summand> ListAllParts(const ExposedRows& rows, const Summand& summand) {
+  return ListParts(summand, TermCollector(rows, summand));
+}
+
+void AppendFactors(const ExposedRows& rows, const ExpressionPtr& value, std::vector<Summand>& factors) {
+  constexpr size_t kMaxFactorCount = 64;  // definitions share their operands
+  const Summand factor = ParseSummand(value, rows.definitions);
+  if (!IsDerived(rows, factor.value)) return;
+  if (IsCallOf(factor.value, {kMultiply, kDivide}) && factors.size() < kMaxFactorCount) {
+    for (const ExpressionPtr& operand : factor.value->arguments) AppendFactors(rows, operand, factors);
+  } else {
+    factors.push_back(factor);
+  }
+}
+
+// The factors and divisors of the term `value` that read the table, apart from a rounding of the whole term.
+std::vector<Summand> ListFactors(const ExposedRows& rows, const ExpressionPtr& value) {
+  std::vector<Summand> factors;
+  AppendFactors(rows, IsCallOf(value, {kRound}) ? value->arguments[0] : value, factors);
+  return factors;
+}
+
+// The column of a `factor` such as `x` or `1 - x / 100`, or null. A larger constant could dominate it.
+ExpressionPtr FindLinearColumn(const ExposedRows& rows, const ExpressionPtr& factor) {
+  constexpr double kMaxConstantRatio = 100;
+  if (IsColumn(factor)) return factor;
+  if (!IsCallOf(factor, {kAdd, kSubtract}) || factor->arguments.size() != 2) return nullptr;
+  for (const size_t index : {0, 1}) {
+    const std::optional<double> constant = FindLiteralNumber(factor->arguments[index]);
+    const Summand other = ParseSummand(factor->arguments[1 - index], rows.definitions);
+    if (constant && other.value && IsColumn(other.value) && other.conditions.empty() &&
+        std::abs(*constant) <= kMaxConstantRatio * other.factor)
+      return other.value;
+  }
+  return nullptr;
+}
+
+// Whether `term` has no function, such as a quotient, by which its own columns can cancel each other.
+bool IsPolynomial(const ExposedRows& rows, const Summand& term) {
+  return std::ranges::all_of(ListAllParts(rows, term), [](const Summand& part) {
+    return IsColumn(part.value) || part.value->kind == ExpressionKind::kCase ||
+           IsCallOf(part.value, {kAdd, kSubtract, kMultiply, kCoalesce, kGreatest, kLeast, kRound});
+  });
+}
+
+// Finds the columns that are a linear factor of one term, and that no other factor of any term reads. No
+// combination of the terms' totals cancels such a factor.
+class UniqueFactors {
+ public:
+  UniqueFactors(const ExposedRows& rows, const std::vector<Summand>& terms) : rows_(rows) {
+    std::vector<ExpressionPtr> values;
+    for (const Summand& term : terms) FindOrAppend(values, term.value);
+    for (const ExpressionPtr& value : values) {
+      for (const Summand& factor : ListFactors(rows, value)) {
+        for (const Summand& part : ListAllParts(rows, factor)) {
+          if (IsColumn(part.value)) ++use_counts_[part.value->column];
+        }
+      }
+    }
+  }
+
+  // Those of `term`, which is one of the terms.
+  ColumnSet ListColumns(const Summand& term) const {
+    ColumnSet columns;
+    for (const Summand& factor : ListFactors(rows_, term.value)) {
+      const ExpressionPtr column = FindLinearColumn(rows_, factor.value);
+      const auto entry = column ? use_counts_.find(column->column) : use_counts_.end();
+      if (entry != use_counts_.end() && entry->second == 1) columns.insert(entry->first);
+    }
+    return columns;
+  }
+
+ private:
+  const ExposedRows& rows_;
+  std::map<ColumnId, size_t> use_counts_;
+};
 
 }  // namespace
 
@@ -116,6 +196,13 @@ void TermCollector::CollectStep(const Summand& summand) {
   steps.push_back({.conditions = summand.conditions, .value = value});
 }
 
+std::vector<Summand> ListParts(const Summand& summand, const TermCollector& collector) {
+  std::vector<Summand> parts = collector.terms;
+  parts.push_back(summand);
+  std::ranges::copy(collector.operands, std::back_inserter(parts));
+  return parts;
+}
+
 Summand RemoveFactors(const ExposedRows& rows, Summand summand) {
   std::map<ExpressionPtr, ExpressionPtr> results;
   while (summand.value) {
@@ -141,19 +228,45 @@ std::vector<Summand> ListSimpleTerms(const ExposedRows& rows, const Summand& sum
   return terms;
 }
 
-std::vector<Summand> ListCancellableColumns(const ExposedRows& rows, const std::vector<Summand>& terms) {
+std::vector<std::vector<Summand>> ListCancellableColumns(const ExposedRows& rows,
+                                                         const std::vector<Summand>& terms) {
   if (std::ranges::all_of(terms, [&](const Summand& term) { return IsProductOfColumns(rows, term); }))
     return {};
-  std::vector<Summand> columns;
+  const UniqueFactors unique_factors(rows, terms);
+  std::vector<std::vector<Summand>> groups(1);  // the first one combines all terms
   for (const Summand& term : terms) {
-    const TermCollector collector(rows, term);
-    for (const std::vector<Summand>& parts : {std::vector{term}, collector.terms, collector.operands}) {
-      for (const Summand& part : parts) {
-        if (IsColumn(part.value)) columns.push_back({.conditions = term.conditions, .value = part.value});
-      }
+    const ColumnSet unique_columns = unique_factors.ListColumns(term);
+    std::vector<Summand> term_columns;
+    for (const Summand& part : ListAllParts(rows, term)) {
+      if (!IsColumn(part.value)) continue;
+      term_columns.push_back({.conditions = term.conditions, .value = part.value});
+      // No other term cancels a column that is multiplied by a unique factor.
+      if (unique_columns.size() == unique_columns.count(part.value->column))
+        groups.front().push_back(term_columns.back());
     }
+    if (!unique_columns.empty() && term_columns.size() > 1 && !IsPolynomial(rows, term))
+      groups.push_back(std::move(term_columns));
   }
-  return columns;
+  std::erase_if(groups, [](const std::vector<Summand>& group) { return group.empty(); });
+  return groups;
+}
+
+std::vector<Summand> ListCancellableSteps(const ExposedRows& rows, const Summand& argument,
+                                          const std::vector<Summand>& terms) {
+  TermCollector collector(rows, argument);
+  if (collector.has_known_term || collector.steps.empty()) return collector.steps;
+  const UniqueFactors unique_factors(rows, terms);
+  std::vector<ExpressionPtr> cancellable_steps;
+  std::vector<ExpressionPtr> other_steps;
+  for (const Summand& term : ListSimpleTerms(rows, argument)) {
+    const bool has_unique_factor = !unique_factors.ListColumns(term).empty();
+    for (const Summand& step : TermCollector(rows, term).steps)
+      (has_unique_factor ? other_steps : cancellable_steps).push_back(step.value);
+  }
+  std::erase_if(collector.steps, [&](const Summand& step) {
+    return ContainsEqual(other_steps, step.value) && !ContainsEqual(cancellable_steps, step.value);
+  });
+  return collector.steps;
 }
 
 }  // namespace tercet

@@ -38,14 +38,25 @@ class TermCollector {
   std::set<ExpressionPtr> visited_;  // definitions share their operands
 };
 
+// `summand`, and the terms and operands that `collector` found in it.
+std::vector<Summand> ListParts(const Summand& summand, const TermCollector& collector);
+
 // `summand` without any of its constant factors, also those within a product of columns.
 Summand RemoveFactors(const ExposedRows& rows, Summand summand);
 
 // The terms of `summand` that have no terms themselves, without their factors.
 std::vector<Summand> ListSimpleTerms(const ExposedRows& rows, const Summand& summand);
 
-// The numeric columns of the table that the results of ListSimpleTerms read, each under its term's
-// conditions. Empty if all `terms` are products of such columns, which cancel only as they are written.
-std::vector<Summand> ListCancellableColumns(const ExposedRows& rows, const std::vector<Summand>& terms);
+// The groups of the table's numeric columns that can cancel each other within `terms`, which are results of
+// ListSimpleTerms. Each column is under its term's conditions. Empty if all `terms` are products of such
+// columns, which cancel only as they are written. A column is grouped with no other term if it is multiplied
+// or divided by a *unique factor*: another column, or one plus a constant, that no other factor reads.
+std::vector<std::vector<Summand>> ListCancellableColumns(const ExposedRows& rows,
+                                                         const std::vector<Summand>& terms);
+
+// The steps of `argument`, except those of a term that has a unique factor. `terms` are the results of
+// ListSimpleTerms for all arguments of the aggregate.
+std::vector<Summand> ListCancellableSteps(const ExposedRows& rows, const Summand& argument,
+                                          const std::vector<Summand>& terms);
 
 }  // namespace tercet

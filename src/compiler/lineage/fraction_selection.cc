@@ -23,7 +23,10 @@ bool IsPowerOfTen(const ExpressionPtr& expression) {
 }  // namespace
 
 FractionShape DeriveFractionShape(const ExpressionPtr& call, size_t argument_index, FractionShape shape) {
-  if (call->kind == ExpressionKind::kCase || IsLosslessCast(call) || IsCallOf(call, {kCoalesce, kTry}))
+  // TRY and TRY_CAST are NULL outside of a range, which can be narrow.
+  if (IsCallOf(call, {kTry}) || (call->kind == ExpressionKind::kCast && call->function == kTry))
+    return FractionShape::kOther;
+  if (call->kind == ExpressionKind::kCase || IsLosslessCast(call) || IsCallOf(call, {kCoalesce}))
     return shape;
   if (shape == FractionShape::kIdentity && argument_index == 0) {
     if (IsCallOf(call, {kModulo}) && IsPowerOfTen(call->arguments[1])) return FractionShape::kRoundRemainder;
