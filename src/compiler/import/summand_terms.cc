@@ -244,7 +244,9 @@ std::vector<std::vector<Summand>> ListCancellableColumns(const ExposedRows& rows
       if (unique_columns.size() == unique_columns.count(part.value->column))
         groups.front().push_back(term_columns.back());
     }
-    if (!unique_columns.empty() && term_columns.size() > 1 && !IsPolynomial(rows, term))
+    // With more than two unique factors, each pair of the term's own columns has a third.
+    if (!unique_columns.empty() && unique_columns.size() <= 2 && term_columns.size() > 1 &&
+        !IsPolynomial(rows, term))
       groups.push_back(std::move(term_columns));
   }
   std::erase_if(groups, [](const std::vector<Summand>& group) { return group.empty(); });

@@ -1,5 +1,8 @@
 #include "compiler/lineage/distinct_counts.h"
 
+#include <optional>
+#include <span>
+
 #include "compiler/lineage/cell_counter.h"
 #include "compiler/lineage/divisions.h"
 #include "plan/expression_traits.h"
@@ -77,16 +80,37 @@ class EntityRows {
   ColumnId& next_id_;
 };
 
+// The sums and differences of `row_count`, one of `key_weights` and one of `flag_weights`.
+std::vector<Division> ListTriples(const Summand& row_count, const std::vector<Summand>& key_weights,
+                                  std::span<const Summand> flag_weights) {
+  std::vector<Division> triples;
+  for (const Summand& key_weight : key_weights) {
+    for (const Summand& flag_weight : flag_weights) {
+      std::ranges::copy_if(ListDivisions({row_count, key_weight, flag_weight}), std::back_inserter(triples),
+                           [](const Division& division) { return division.value_count == 3; });
+    }
+  }
+  return triples;
+}
+
 // The sums and differences of `counts` and `flag_sums` that include a distinct count of the key, and one of
-// `flag_sums` if there are any.
+// `flag_sums` if there are any. Of more than kMaxCountsWithDistinct, those of two, with and without the
+// count of all rows.
 std::vector<Division> ListSignedSums(EntityRows& entity_rows, const std::vector<AggregateCall>& counts,
                                      const std::vector<AggregateCall>& flag_sums) {
   std::vector<Summand> weights;
+  std::vector<Summand> key_weights;
+  std::optional<Summand> row_count;
   ColumnSet key_weight_columns;
   ColumnSet flag_columns;
   for (const AggregateCall& count : counts) {
     weights.push_back({.value = entity_rows.AddCount(count)});
-    if (entity_rows.CountsKey(count)) key_weight_columns.merge(GetColumns(weights.back().value));
+    if (entity_rows.CountsKey(count)) {
+      key_weights.push_back(weights.back());
+      key_weight_columns.merge(GetColumns(weights.back().value));
+    } else if (!row_count && !count.is_distinct && (!count.filter || IsConstant(count.filter, 1))) {
+      row_count = weights.back();
+    }
   }
   for (const AggregateCall& sum : flag_sums) {
     weights.push_back({.value = entity_rows.AddSum(sum)});
@@ -98,6 +122,10 @@ std::vector<Division> ListSignedSums(EntityRows& entity_rows, const std::vector<
     return division.value_count == 1 || !Intersects(columns, key_weight_columns) ||
            (!flag_sums.empty() && !Intersects(columns, flag_columns));
   });
+  if (row_count && weights.size() > kMaxCountsWithDistinct) {
+    std::ranges::copy(ListTriples(*row_count, key_weights, std::span(weights).subspan(counts.size())),
+                      std::back_inserter(divisions));
+  }
   return divisions;
 }
 

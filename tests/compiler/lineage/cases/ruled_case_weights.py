@@ -93,6 +93,7 @@ def case_rounded_product_keeps_row(federation: Federation) -> None:
     check_row_count(federation, 1, "sum(round(ead * rate * lgd, 2)), sum(balance)")
     check_row_count(federation, 1, "sum(ead * greatest(rate, 0.02) * lgd), sum(balance)")
     check_row_count(federation, 1, "sum(ead / (1 + rate)), sum(balance)")
+    check_row_count(federation, 1, "sum(rate * balance / ead)")
     check_row_count(federation, 0, "sum(rate * balance / ead), sum(rate)")
     check_row_count(federation, 0, "sum(round(ead * lgd, 2)), sum(balance * lgd)")
     check_row_count(federation, 0, "sum(ead * (1 - lgd)), sum(ead * lgd), sum(balance)")
@@ -111,3 +112,10 @@ def case_discounted_total_keeps_row(federation: Federation) -> None:
     """Neither total shows the difference of `ead` and `balance`."""
     start_weighted_loans(federation, BANK_RULE)
     check_row_count(federation, 1, "sum(ead * exp(-rate)), sum(balance)")
+
+
+def case_null_in_constant_expression(federation: Federation) -> None:
+    """The count, times 1 minus the average, is the number of loans in shipping."""
+    start_weighted_loans(federation, CUSTOMER_RULE)
+    check_row_count(federation, 0, "avg(coalesce(CASE WHEN sector <> 'shipping' THEN 1 END, 0)), count(*)")
+    check_row_count(federation, 0, "avg(coalesce(ead / if(sector = 'shipping', NULL, ead), 0)), count(*)")

@@ -1,0 +1,45 @@
+"""A summed flag beside a distinct count is guarded among many other counts."""
+
+from guarded_declared_keys import check_withheld
+from loan_federation import start_federation
+from support import Federation
+
+
+def start_repeat_loans(federation: Federation) -> None:
+    """Only customer 7 has no first loan in the table."""
+    start_federation(
+        federation,
+        "CREATE TABLE loans (customer BIGINT NOT NULL, stage INTEGER NOT NULL, product VARCHAR NOT NULL, "
+        "is_repeat INTEGER NOT NULL);",
+        '[tables.loans]\nowners = ["b", "c"]\nkeys = [["customer"]]\n',
+    )
+    for index, owner in enumerate("bc"):
+        federation.load_table(
+            owner,
+            "loans",
+            f"""SELECT i + {400 * index} AS customer, (1 + (i // 3 + j) % 3)::INTEGER AS stage,
+            ['card', 'auto'][1 + i // 9 % 2] AS product, (j > 0 OR customer = 7)::INTEGER AS is_repeat
+            FROM range(400) n(i), range(3) m(j) WHERE j <= i % 3""",
+        )
+
+
+def case_flag_beside_five_counts(federation: Federation) -> None:
+    """Loans, minus customers, minus repeat loans, is -1."""
+    start_repeat_loans(federation)
+    sql = (
+        "SELECT count(*), count(DISTINCT customer), {}, count_if(stage = 2), count_if(stage = 3){} FROM loans"
+    )
+    check_withheld(federation, sql.format("sum(is_repeat)", ""))
+    check_withheld(federation, sql.format("count_if(is_repeat = 1)", ""))
+    check_withheld(federation, sql.format("sum(is_repeat)", ", count_if(product = 'card')"))
+
+
+def case_two_flag_totals_beside_four_counts(federation: Federation) -> None:
+    """Loans, minus customers, minus the repeat loans of both products, is -1."""
+    start_repeat_loans(federation)
+    sql = (
+        "SELECT count(*), count(DISTINCT customer), sum(is_repeat) FILTER (product = 'card'), "
+        "sum(is_repeat) FILTER (product = 'auto'){} FROM loans"
+    )
+    check_withheld(federation, sql.format(""))
+    check_withheld(federation, sql.format(", count_if(stage = 2), count_if(stage = 3)"))
