@@ -466,8 +466,19 @@ void PlanRerun(const CoordinatorContext& context, BatchRecord& rerun) {
   }
 }
 
+// Whether `earlier` permits shares at every party that can come to compute under `running`.
+bool NamesAllParties(const Federation& earlier, const Federation& running) {
+  const auto list_parties = [](const Federation& policy) {
+    std::set<std::string> parties(policy.declared_parties.begin(), policy.declared_parties.end());
+    if (!policy.standby_party.empty()) parties.insert(policy.standby_party);
+    return parties;
+  };
+  return std::ranges::includes(list_parties(earlier), list_parties(running));
+}
+
 // The running policy may reveal less, so it applies if it affects none of `queries`. Otherwise the policy
-// that accepted them does, unless fewer of them can run under it.
+// that accepted them does, unless fewer of them can run under it, or all can run under the running
+// policy and a replacement could end the rerun under the earlier one.
 BatchRecord DecideRerun(const CoordinatorContext& context, const LoggedBatch& original,
                         const std::set<size_t>& queries) {
   BatchRecord rerun = MakeRerunRecord(context, original, queries, /*earlier_policy_hash=*/"");
@@ -479,6 +490,9 @@ BatchRecord DecideRerun(const CoordinatorContext& context, const LoggedBatch& or
     return rerun;
   try {
     BatchRecord earlier_rerun = MakeRerunRecord(context, original, queries, original.record->policy_hash);
+    if (query_count == queries.size() &&
+        !NamesAllParties(*LoadBatchPolicy(context, earlier_rerun), context.federation))
+      return rerun;
     PlanRerun(context, earlier_rerun);
     if (ListPlannedQueries(earlier_rerun).size() >= query_count) return earlier_rerun;
   } catch (const UserError& error) {

@@ -73,12 +73,12 @@ def fetch_after_replaced_files(federation: Federation, replacements: dict[str, s
     """Replaces texts in the federation file and the schema while the recipient is down."""
     submit_overflowing_batch(federation)
     commit_without_recipient(federation)
-    for name in ("federation.toml", "schema.sql"):
-        path = federation.state_directory / name
-        text = path.read_text()
-        for old_text, new_text in replacements.items():
-            text = text.replace(old_text, new_text)
-        path.write_text(text)
+    paths = [federation.state_directory / name for name in ("federation.toml", "schema.sql")]
+    for old_text, new_text in replacements.items():
+        texts = {path: path.read_text() for path in paths}
+        check_condition(any(old_text in text for text in texts.values()), f"a file with {old_text}", texts)
+        for path, text in texts.items():
+            path.write_text(text.replace(old_text, new_text))
     federation.control_nodes("restart", *ORGANIZATIONS)
     return federation.run_command(*FETCH_ARGUMENTS, organization="e")
 
@@ -93,7 +93,7 @@ def case_rerun_after_replaced_files(federation: Federation) -> None:
 def case_rerun_after_removed_inputs(federation: Federation) -> None:
     """So is one whose table has lost an owner, and whose snapshots the new schema does not admit."""
     replacements = {
-        'owners = ["b", "c", "d"]': 'owners = ["b", "c"]',
+        "owners = [ 'b', 'c', 'd' ]": "owners = [ 'b', 'c' ]",
         "id BIGINT NOT NULL, amount INTEGER": "id VARCHAR NOT NULL, amount INTEGER, note VARCHAR",
     }
     check_rows(fetch_after_replaced_files(federation, replacements), [["40001"]])
