@@ -342,13 +342,15 @@ class ApprovalCheck {
                                  ? IsApprovedSince(change->run)
                                  : PrecedesApproval(change->run) && AreControlledInputsKnown();
     if (has_consent) return std::nullopt;
+    auto controllers = ListChangedParts(state_, change->run, batch_, query_, approval_.owner);
+    controllers.insert(controllers_.begin(), controllers_.end());
     return fmt::format(
         "for a second answer on the same rows: batch {} ran it with {}, which {} controls, and a delivery of "
         "the same rows by every owner does not hide that change; each must consent by running `tercet "
         "approve` again",
         change->run.batch->record->batch_id,
         change->table ? "another snapshot of " + *change->table : "other arguments",
-        change->table ? controllers_.at(*change->table) : batch_.recipient);
+        change->table ? controllers.at(*change->table) : batch_.recipient);
   }
 
   const LogState& state_;

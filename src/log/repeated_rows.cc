@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "log/absence_rules.h"
 #include "log/approval_rules.h"
@@ -24,17 +25,16 @@ class RowComparison {
         controllers_(ListControlledParts(batch, query, approval.owner)) {}
 
   std::optional<ExposedChange> FindExposedChange() const {
-    const bool can_change = (!controllers_.empty() && !approval_.terms.changing_tables.empty()) ||
-                            (batch_.compares_repeated_rows && !query_.arguments.empty());
+    const bool can_change =
+        batch_.compares_repeated_rows || (!controllers_.empty() && !approval_.terms.changing_tables.empty());
     if (!can_change || approval_.terms.allows_changed_inputs || !approval_.query.reads_hidden_rows ||
         !HasRedeliveredInput())
       return std::nullopt;
-    const std::vector<QueryRun> runs =
-        ListRuns([&](const QueryRun& run) { return HasEqualParts(run) && HasEqualCommonRows(run); });
-    const bool is_new_date =
-        !batch_.business_date.empty() && std::ranges::none_of(runs, [&](const QueryRun& run) {
-          return run.batch->record->business_date == batch_.business_date;
-        });
+    const std::vector<QueryRun> runs = ListRuns([&](const QueryRun& run) {
+      return (batch_.compares_repeated_rows ? !HasNewPart(run) : HasEqualParts(run)) &&
+             HasEqualCommonRows(run);
+    });
+    const bool is_new_date = IsNewDate(runs);
     const auto has_equal_arguments = [&](const QueryRun& run) { return HasEqualArguments(run, is_new_date); };
     if (runs.empty() || std::ranges::any_of(runs, [&](const QueryRun& run) {
           return has_equal_arguments(run) && !FindChangingTable(run, is_new_date);
@@ -46,28 +46,52 @@ class RowComparison {
 
   std::map<std::string, std::vector<QueryRun>> ListExposedOwners() const {
     if (!batch_.compares_repeated_rows || !HasRedeliveredInput()) return {};
-    std::map<std::string, std::vector<QueryRun>> runs_by_owner;
+    std::set<std::string> owners;
     for (const QueryRun& run : ListRuns([&](const QueryRun& candidate) {
            return candidate.GetQuery().absent_owners != query_.absent_owners && HasEqualCommonRows(candidate);
          })) {
-      std::vector<std::string> owners;
       std::ranges::set_symmetric_difference(run.GetQuery().absent_owners, query_.absent_owners,
-                                            std::back_inserter(owners));
-      for (const std::string& owner : owners) runs_by_owner[owner].push_back(run);
+                                            std::inserter(owners, owners.end()));
     }
-    for (auto& [owner, runs] : runs_by_owner) {
-      // Otherwise one run without the owner would block every night until another owner's rows change.
-      const bool has_pair = !ListRuns([&](const QueryRun& run) {
-                               return HasEqualParts(run) && HasEqualCommonRows(run, owner);
-                             }).empty();
-      runs = has_pair ? std::vector<QueryRun>()
-                      : ListSubtractableRuns(state_, runs, batch_, query_, owner, approval_.owner);
+    std::map<std::string, std::vector<QueryRun>> runs_by_owner;
+    for (const std::string& owner : owners) {
+      if (auto runs = ListExposingRuns(owner); !runs.empty()) runs_by_owner[owner] = std::move(runs);
     }
-    std::erase_if(runs_by_owner, [](const auto& entry) { return entry.second.empty(); });
     return runs_by_owner;
   }
 
  private:
+  // The runs whose answers differ from that of `query_` by the contribution of `owner`.
+  std::vector<QueryRun> ListExposingRuns(const std::string& owner) const {
+    const bool is_absent = query_.absent_owners.contains(owner);
+    const std::vector<QueryRun> history = ListRuns([&](const QueryRun& run) {
+      return (run.GetQuery().absent_owners.contains(owner) != is_absent || HasEqualParts(run)) &&
+             HasEqualCommonRows(run, owner);
+    });
+    const bool is_new_date = IsNewDate(history);
+    const auto has_pair = [&](bool ignores_tables) {
+      return std::ranges::any_of(history, [&](const QueryRun& run) {
+        return HasEqualParts(run) && HasEqualArguments(run, is_new_date) &&
+               (ignores_tables || !FindChangingTable(run, is_new_date));
+      });
+    };
+    if (has_pair(/*ignores_tables=*/false)) return {};
+    std::vector<QueryRun> runs =
+        ListSubtractableRuns(state_, history, batch_, query_, owner, approval_.owner);
+    // Otherwise one run without `owner` would block every night with other controlled tables, until another
+    // owner's rows change.
+    if (!is_absent && has_pair(/*ignores_tables=*/true))
+      std::erase_if(runs,
+                    [&](const QueryRun& run) { return FindChangingTable(run, is_new_date).has_value(); });
+    return runs;
+  }
+
+  bool IsNewDate(const std::vector<QueryRun>& runs) const {
+    return !batch_.business_date.empty() && std::ranges::none_of(runs, [&](const QueryRun& run) {
+      return run.batch->record->business_date == batch_.business_date;
+    });
+  }
+
   std::vector<QueryRun> ListRuns(const std::function<bool(const QueryRun&)>& is_selected) const {
     return state_.SelectRuns(approval_, [&](const QueryRun& run) {
       return run.batch->log_index < end_index_ && is_selected(run);
@@ -95,15 +119,34 @@ class RowComparison {
     });
   }
 
-  // Whether `run` has equal rows in each private part that both runs read, and whose owner is not
-  // `ignored_owner` and controls no table. A controller knows the changes of all its parts.
+  // Whether the part is private and `owner` controls no table. A controller knows the changes of all its
+  // parts.
+  bool CanHideChange(const std::string& owner, uint64_t version) const {
+    return std::ranges::count(std::views::values(controllers_), owner) == 0 &&
+           !state_.GetSnapshots().at(version).record->IsPublic();
+  }
+
+  // Whether a part that can hide a change, and that `run` did not read, has rows first delivered after `run`.
+  bool HasNewPart(const QueryRun& run) const {
+    const auto& snapshots = state_.GetSnapshots();
+    for (const auto& [table, parts] : inputs_) {
+      for (const auto& [owner, version] : parts) {
+        if (CanHideChange(owner, version) && !FindVersion(run.batch->record->versions, table, owner) &&
+            snapshots.at(snapshots.at(version).first_equal_version).log_index > run.batch->log_index)
+          return true;
+      }
+    }
+    return false;
+  }
+
+  // Whether `run` has equal rows in each part that both runs read, that can hide a change, and whose owner is
+  // not `ignored_owner`.
   bool HasEqualCommonRows(const QueryRun& run, const std::string& ignored_owner = "") const {
     const BatchRecord& earlier = *run.batch->record;
     for (const auto& [table, parts] : inputs_) {
       for (const auto& [owner, version] : parts) {
-        const bool is_controlled = std::ranges::count(std::views::values(controllers_), owner) > 0;
-        if (!is_controlled && owner != ignored_owner && FindVersion(earlier.versions, table, owner) &&
-            !state_.GetSnapshots().at(version).record->IsPublic() &&
+        if (owner != ignored_owner && CanHideChange(owner, version) &&
+            FindVersion(earlier.versions, table, owner) &&
             !HasEqualDeliveries(state_, batch_, earlier, table, owner))
           return false;
       }
@@ -120,16 +163,22 @@ class RowComparison {
     return arguments == query_.arguments;
   }
 
-  // A table that has changed since `run` under --allow-changing. On a new date, a public table may have other
-  // values in as many rows, as exchange rates do. Requires HasEqualParts(run).
+  // A controlled table that has changed since `run`, or whose controller's part only one of the runs reads.
+  // On a new date, a public table may have other values in as many rows, as exchange rates do.
   std::optional<std::string> FindChangingTable(const QueryRun& run, bool is_new_date) const {
     const BatchRecord& earlier = *run.batch->record;
-    for (const auto& [table, controller] : controllers_) {
-      if (!AllowsChanges(approval_, table) || HasEqualDeliveries(state_, batch_, earlier, table, controller))
+    const bool compares_all_tables = batch_.compares_repeated_rows;
+    for (const auto& [table, controller] :
+         compares_all_tables ? ListChangedParts(state_, run, batch_, query_, approval_.owner)
+                             : controllers_) {
+      if ((!compares_all_tables && !AllowsChanges(approval_, table)) ||
+          HasEqualDeliveries(state_, batch_, earlier, table, controller))
         continue;
-      const SnapshotRecord& record = *state_.GetSnapshots().at(inputs_.at(table).at(controller)).record;
-      const SnapshotRecord& earlier_record =
-          *state_.GetSnapshots().at(earlier.versions.at(table).at(controller)).record;
+      const std::optional<uint64_t> version = FindVersion(batch_.versions, table, controller);
+      const std::optional<uint64_t> earlier_version = FindVersion(earlier.versions, table, controller);
+      if (!version || !earlier_version) return table;
+      const SnapshotRecord& record = *state_.GetSnapshots().at(*version).record;
+      const SnapshotRecord& earlier_record = *state_.GetSnapshots().at(*earlier_version).record;
       if (!is_new_date || !record.IsPublic() ||
           record.manifest.row_bound != earlier_record.manifest.row_bound)
         return table;

@@ -13,14 +13,14 @@ namespace tercet {
 
 struct ExposedChange {
   QueryRun run;  // the latest one on the same rows
-  // A table that changed under --allow-changing; std::nullopt if only the arguments did.
+  // A controlled table that changed; std::nullopt if only the arguments did.
   std::optional<std::string> table;
   bool has_new_arguments = false;  // that no run on the same rows had
 };
 
-// How `query` in `batch` differs from the earlier runs on the same rows of all owners that control no table.
-// std::nullopt if there is no such run, if one has the same arguments and changing tables, or if `approval`
-// permits any change. Ignores the runs from `end_index` on.
+// How `query` in `batch` differs from the earlier runs, with any set of owners, on the same rows of all its
+// owners that control no table. std::nullopt if there is no such run, if one has the same arguments and
+// controlled tables, or if `approval` permits any change. Ignores the runs from `end_index` on.
 std::optional<ExposedChange> FindExposedChange(const LogState& state, const BatchRecord& batch,
                                                const BatchQuery& query, const Approval& approval,
                                                uint64_t end_index = UINT64_MAX);

@@ -250,7 +250,7 @@ class Coordinator : public Node {
                    [this](const CatalogRequest& request) { return LoadUserCatalog(context_, request); });
     ServeWhenReady(kApprove, [this](const ApprovalRequest& request) {
       CheckPendingApprovals(context_, request.queries, request.recipient);
-      return ApproveQueries(context_, request);
+      return ApproveQueries(context_, replicas_, request);
     });
     ServeWhenReady(kDescribeSizeBounds, [this](const SizeBoundRequest& request) {
       const DeliveryTracker::Attempt attempt(deliveries_, {.attempt_id = request.attempt_id});

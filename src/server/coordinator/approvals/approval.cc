@@ -235,7 +235,11 @@ void AddApproval(const CoordinatorContext& context, PublicDatabase& database, co
     approved.query_template->SelectArguments(approved.query_template->AddExampleArguments());
     hashes.push_back(approved.query_template->ComputeId());
   }
-  if (report.refusal) return;
+  if (report.refusal) {
+    const std::string sql_hash = hashes.empty() ? ComputeQueryId(query.sql) : hashes.front();
+    report.is_approved = report.is_required && IsApproved(context, sql_hash, record, plan);
+    return;
+  }
   if (hashes.empty())
     std::ranges::transform(ListCoveredTexts(database, query.sql), std::back_inserter(hashes),
                            ComputeSha256Hex);
@@ -324,7 +328,7 @@ CommandOrder StartRevocation(const CoordinatorContext& context, std::chrono::nan
   return MakeCommandOrder(context, age, context.log.GetStallReason().empty());
 }
 
-std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context,
+std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context, SnapshotReplicas& replicas,
                                            const ApprovalRequest& request) {
   ValidateQueries(request.queries);
   ApprovalRecord record{.policy_hash = context.federation.policy_hash,
@@ -383,7 +387,7 @@ std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context,
     }
   }
   if (request.is_dry_run || record.queries.empty()) return reports;
-  CompareRetainedSnapshots(context, record);
+  CompareRetainedSnapshots(context, replicas, record);
   context.log.CommitRecord(record, kLogTimeout);
   return reports;
 }

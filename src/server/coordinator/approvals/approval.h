@@ -8,6 +8,8 @@
 
 namespace tercet {
 
+class SnapshotReplicas;
+
 // The order of a command that started `age` ago. Its client sends it with each attempt, so neither a retry
 // nor the request of an interrupted client overrides a command that started later.
 CommandOrder StartDecision(const CoordinatorContext& context, std::chrono::nanoseconds age);
@@ -16,7 +18,8 @@ CommandOrder StartRevocation(const CoordinatorContext& context, std::chrono::nan
 
 // Compiles the queries, reports what each discloses, and logs one approval of those that need it. It
 // covers each text and its NormalizeSql form.
-std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context, const ApprovalRequest& request);
+std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context, SnapshotReplicas& replicas,
+                                           const ApprovalRequest& request);
 // Also withdraws the approvals of texts that differ only in white space and comments. If the log is stalled,
 // the record is deposited (log/deposits.h).
 RevocationResult RevokeQueries(const CoordinatorContext& context, const RevocationRequest& request);

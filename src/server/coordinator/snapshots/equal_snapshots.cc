@@ -51,12 +51,7 @@ std::optional<std::string> FindRowDigest(ChecksummedStore& store, SnapshotReplic
   if (std::optional<std::string> digest = store.ReadRestorableValue(snapshot_id)) return digest;
   if (snapshot.is_dropped || replicas.GetHealth().lost_snapshot_ids.contains(snapshot_id))
     return std::nullopt;
-  try {
-    return FormatRowDigest(replicas.LoadList(snapshot));
-  } catch (const EnvironmentError& error) {
-    spdlog::warn("event=row_digest_unavailable snapshot={} cause={:?}", snapshot_id, error.what());
-    return std::nullopt;
-  }
+  return FormatRowDigest(replicas.LoadList(snapshot));
 }
 
 }  // namespace
@@ -73,13 +68,19 @@ void CompareWithEarlierSnapshots(const CoordinatorContext& context, SnapshotRepl
   store.WriteValue(record.snapshot_id, digest);
   if (!HasComparisonConsent(context, record.table)) return;
   for (const LoggedSnapshot& snapshot : ListPrivateSnapshots(context, record.table)) {
-    if (!record.equal_versions.contains(snapshot.first_equal_version) &&
-        FindRowDigest(store, replicas, snapshot) == digest)
-      record.equal_versions.insert(snapshot.first_equal_version);
+    try {
+      if (!record.equal_versions.contains(snapshot.first_equal_version) &&
+          FindRowDigest(store, replicas, snapshot) == digest)
+        record.equal_versions.insert(snapshot.first_equal_version);
+    } catch (const EnvironmentError& error) {
+      spdlog::warn("event=row_digest_unavailable snapshot={} cause={:?}", snapshot.record->snapshot_id,
+                   error.what());
+    }
   }
 }
 
-void CompareRetainedSnapshots(const CoordinatorContext& context, ApprovalRecord& record) {
+void CompareRetainedSnapshots(const CoordinatorContext& context, SnapshotReplicas& replicas,
+                              ApprovalRecord& record) {
   std::set<std::string> tables;
   for (const ApprovedQuery& query : record.queries) {
     if (query.query_template || !record.terms.absent_owners.empty())
@@ -90,7 +91,7 @@ void CompareRetainedSnapshots(const CoordinatorContext& context, ApprovalRecord&
     std::map<std::string, std::set<uint64_t>> versions_by_digest;
     std::set<std::string> retained_digests;
     for (const LoggedSnapshot& snapshot : ListPrivateSnapshots(context, table)) {
-      const std::optional<std::string> digest = store.ReadRestorableValue(snapshot.record->snapshot_id);
+      const std::optional<std::string> digest = FindRowDigest(store, replicas, snapshot);
       if (!digest) continue;
       versions_by_digest[*digest].insert(snapshot.first_equal_version);
       if (!snapshot.is_dropped) retained_digests.insert(*digest);

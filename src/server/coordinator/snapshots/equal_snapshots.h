@@ -14,7 +14,8 @@ void CompareWithEarlierSnapshots(const CoordinatorContext& context, SnapshotRepl
 
 // Sets `record.equal_versions` for the `compared_tables` of its templates, and for all of them under
 // --allow-absent: a delivery that precedes the approval must not permit another argument or set of owners.
-// Skips the snapshots that have no stored digest.
-void CompareRetainedSnapshots(const CoordinatorContext& context, ApprovalRecord& record);
+// Skips the dropped and lost snapshots that have no stored digest. Throws EnvironmentError.
+void CompareRetainedSnapshots(const CoordinatorContext& context, SnapshotReplicas& replicas,
+                              ApprovalRecord& record);
 
 }  // namespace tercet
