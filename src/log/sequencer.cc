@@ -49,6 +49,36 @@ bool DependsOnApprovals(const Statement& statement, const std::string& owner) {
          });
 }
 
+// An organization other than the three parties that knows a standby party or a replacement, and has committed
+// entries after `last`. One that does not answer within two poll intervals is ignored.
+std::optional<std::string> FindMemberWithLaterEntries(const LogContext& context, const LogPosition& last,
+                                                      const std::stop_token& stop_token) {
+  std::vector<std::string> members;
+  for (const std::string& member : std::views::keys(context.trust_stores.front().GetCaCertificates())) {
+    if (std::ranges::count(context.parties, member) == 0) members.push_back(member);
+  }
+  const std::chrono::milliseconds timeout = 2 * context.timeouts.poll_interval;
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  std::vector<uint64_t> committed_indexes(members.size());
+  RunInParallel(members.size(), [&](size_t index) {
+    do {
+      try {
+        const FollowResponse response =
+            context.call(members[index], kReadReplacement, FollowRequest{.known = last}, timeout, stop_token);
+        committed_indexes[index] = response.certificate.position.index;
+        return;
+      } catch (const std::runtime_error& error) {
+        spdlog::debug("event=replacement_not_read source={} cause={:?}", members[index], error.what());
+      }
+    } while (std::chrono::steady_clock::now() < deadline &&
+             SleepFor(context.timeouts.retry_interval, stop_token));
+  });
+  for (size_t index = 0; index < members.size(); ++index) {
+    if (committed_indexes[index] > last.index) return members[index];
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Sequencer::Sequencer(const LogContext& context, const LogReplica& replica)
@@ -192,6 +222,24 @@ std::vector<ReplicaSummary> Sequencer::ProbeReplicas(const nlohmann::json& lost_
   {
     const std::scoped_lock lock(mutex_);
     standby_party_ = standby_party;
+  }
+  // All three may have lost the vote that named the standby party.
+  if (standby_party.empty() && !context_.replacement && context_.observe_replacement &&
+      std::ranges::none_of(probes, &ReplicaSummary::has_reconciled) &&
+      std::ranges::none_of(probes, &ReplicaSummary::HasCommittedReplacement)) {
+    const LogPosition last =
+        std::ranges::max(probes, {}, [](const ReplicaSummary& probe) { return probe.last.index; }).last;
+    const std::stop_token stop_token = stop_source_.get_token();
+    if (const std::optional<std::string> member = FindMemberWithLaterEntries(context_, last, stop_token)) {
+      // QueryLog::WatchReplacement copies them, and their vote or replacement restarts the services.
+      const std::string reason = fmt::format(
+          "the standby party that {} knows, whose log is longer than the parties'; if this "
+          "lasts, give {} the current federation file and member files, and restart it",
+          *member, context_.GetOrganization());
+      ReportStall(reason);
+      while (SleepFor(context_.timeouts.poll_interval, stop_token)) continue;
+      throw EnvironmentError(reason);
+    }
   }
   // Two quorums have two organizations in common. If both have restarted, both may have lost their disks.
   if (standby_party.empty() || std::ranges::any_of(probes, &ReplicaSummary::HasCommittedReplacement) ||
