@@ -86,12 +86,13 @@ void CheckWitness(const InitOptions& options) {
   if (options.witness_name.empty() && existing.empty() && options.worker_addresses.size() > 1) {
     std::cerr
         << "warning: worker1 becomes the witness, without which no coordinator starts the first time; if "
-           "it was retired, delete the tables `voters` from the NODE.toml files, and repeat this command "
+           "it was retired, delete the tables `voters` from the NODE.toml files, delete standby.toml, and "
+           "repeat this command "
            "with --witness NAME\n";
   } else if (!options.witness_name.empty() && !existing.empty() && existing.back() != addresses.back()) {
     throw UserError(
         fmt::format("{} has the witness {}, not {}; omit --witness, or first delete the tables `voters` from "
-                    "the NODE.toml files",
+                    "the NODE.toml files, and delete standby.toml",
                     path.string(), existing.back(), addresses.back()));
   }
 }
@@ -169,6 +170,7 @@ void CopyOtherCoordinatorSettings(const fs::path& directory, NodeConfig& config)
   config.replica_count = other.replica_count;
   config.proxies = other.proxies;
   config.alerts = other.alerts;
+  if (!other.voter_addresses.empty()) config.voter_addresses = other.voter_addresses;
 }
 
 // Keeps an existing configuration, which the operator may have edited.

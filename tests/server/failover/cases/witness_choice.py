@@ -1,5 +1,6 @@
 """Which worker `tercet init` makes the witness."""
 
+import re
 import tomllib
 
 from support import Federation, check_condition, check_success, is_refusal
@@ -31,3 +32,30 @@ def case_added_standby_names_default_witness(federation: Federation) -> None:
     check_success(federation.run_command(*INIT_ARGUMENTS.split()), "`init`")
     result = check_success(federation.run_command(*STANDBY_ARGUMENTS.split()), "`init --standby`")
     check_condition("worker1 becomes the witness" in result.stderr, "a warning", result)
+
+
+def case_remedy_for_retired_witness(federation: Federation) -> None:
+    """`init --witness` succeeds after the steps that its warning lists."""
+    check_success(federation.run_command(*INIT_ARGUMENTS.split()), "`init`")
+    result = check_success(federation.run_command(*STANDBY_ARGUMENTS.split()), "`init --standby`")
+    check_condition(
+        re.search("delete the tables `voters`.*delete standby.toml", result.stderr), "the remedy", result
+    )
+    for path in federation.directory.glob("a/*.toml"):
+        path.write_text(re.sub(r"(?ms)^\[voters\].*?(?=^\[|\Z)", "", path.read_text()))
+    (federation.directory / "a/standby.toml").unlink()
+    check_success(federation.run_command(*STANDBY_ARGUMENTS.split(), "--witness=worker2"), "`init --witness`")
+
+
+def case_new_standby_file_after_moved_witness(federation: Federation) -> None:
+    """A new standby.toml has the coordinator's witness, after the steps of "The witness is removed"."""
+    check_success(federation.run_command(*STANDBY_ARGUMENTS.split()), "`init --standby`")
+    directory = federation.directory / "a"
+    text = (directory / "coordinator.toml").read_text().replace(":11001", ":11002")
+    (directory / "coordinator.toml").write_text(text)
+    with open(directory / "worker2.toml", "a") as file:
+        file.write("\n" + re.findall(r"(?ms)^\[voters\].*?(?=^\[|\Z)", text)[0])
+    (directory / "standby.toml").unlink()
+    check_success(federation.run_command(*STANDBY_ARGUMENTS.split()), "`init --standby`")
+    text = (directory / "standby.toml").read_text()
+    check_condition(":11002" in text, "the witness worker2", text)
