@@ -32,6 +32,28 @@ std::vector<Organization> ListVotedKeys(const CoordinatorContext& context, const
   });
 }
 
+// Adds the revocations and retired CAs that either coordinator has read from its member file of a former
+// recipient, and stores the union for the mirror. Unlike WithdrawnKeyStore, it does not affect a readmission.
+Organization MergeMirroredWithdrawals(const CoordinatorContext& context, const Organization& member,
+                                      const std::string& name) {
+  if (context.federation.organizations.at(context.organization).standby_address.empty()) return member;
+  ChecksummedStore store(context.state_directory / "former_member_keys", context.file_system);
+  const std::optional<std::string> stored_text = store.ReadRestorableValue(name);
+  const Organization stored =
+      stored_text ? nlohmann::json::parse(*stored_text).get<Organization>() : Organization{.name = name};
+  const Organization withdrawn =
+      MergeOrganizations(stored, {.retired_ca_certificates = member.retired_ca_certificates,
+                                  .revoked_certificates = member.revoked_certificates});
+  try {
+    if (withdrawn != stored)
+      store.WriteValue(
+          name, nlohmann::json(withdrawn).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+  } catch (const EnvironmentError& error) {
+    spdlog::warn("event=withdrawn_keys_not_stored organization={} cause={:?}", name, error.what());
+  }
+  return MergeOrganizations(member, withdrawn);
+}
+
 }  // namespace
 
 FormerRecipients::FormerRecipients(const CoordinatorContext& context, const PolicySource& source)
@@ -54,7 +76,8 @@ FormerRecipients::FormerRecipients(const CoordinatorContext& context, const Poli
 }
 
 Organization FormerRecipients::LoadKeys(const std::string& name) const {
-  Organization keys = LoadMemberFile(source_.file->GetDirectory(), name);
+  Organization keys =
+      MergeMirroredWithdrawals(context_, LoadMemberFile(source_.file->GetDirectory(), name), name);
   if (const std::optional<std::string> text = store_.ReadRestorableValue(name))
     keys = MergeOrganizations(keys, nlohmann::json::parse(*text));
   for (const Organization& voted : ListVotedKeys(context_, name)) keys = MergeOrganizations(keys, voted);

@@ -55,10 +55,17 @@ void CheckStandbyFiles(const StandbyFiles& files, const PolicyChanges& changes,
                     "machines the same files, and restart the nodes",
                     selected.policy_hash, expected.policy_hash));
   }
+  const auto merge_passive_files = [&](const PolicyDocument& document) {
+    return MergeLocalOrganizations(document, files.file_policy.organizations, [&](const std::string& name) {
+      return files.member_files.contains(name) ? files.member_files.at(name) : Organization{.name = name};
+    });
+  };
+  // The addresses of `selected` take effect only if a start restarts with it.
+  Federation started;
+  started.policy_hash = files.start_policy.policy_hash;
+  started.organizations = merge_passive_files(files.start_policy);
   const auto passive_members =
-      MergeLocalOrganizations(selected, files.file_policy.organizations, [&](const std::string& name) {
-        return files.member_files.contains(name) ? files.member_files.at(name) : Organization{.name = name};
-      });
+      NeedsRestart(started, selected) ? merge_passive_files(selected) : started.organizations;
   const auto active_members =
       MergeLocalOrganizations(expected, source.file_policy.organizations,
                               std::bind_front(LoadMemberFile, source.file->GetDirectory()));
