@@ -128,8 +128,7 @@ bool CsvColumns::MayBeRow(std::span<const CsvField> fields) const {
 
 bool CsvColumns::HasInexactInteger(std::span<const CsvField> fields) const {
   return std::ranges::any_of(columns_, [&](const CsvColumn& column) {
-    const SqlType& type = column.definition.type;
-    if (!column.field || *column.field >= fields.size() || !IsIntegerOrDecimal(type) || type.scale > 0)
+    if (!column.field || *column.field >= fields.size() || column.definition.type.kind != TypeKind::kInteger)
       return false;
     const std::optional<std::string_view> text = GetText(fields, column);
     if (!text) return false;
