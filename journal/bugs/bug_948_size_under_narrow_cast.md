@@ -5,4 +5,4 @@
 - **Cause.** The cast counted as monotonic, although it is NULL outside of a narrow range.
 - **Fix.** `TRY_CAST` and `TRY` are off the allow-list (`DeriveFractionShape`).
 - **Cost.** Under a test of either on a fraction, a relation has the bounds of its input.
-- **Tests.** `size_under_narrow_cast.null_test_of_narrow_cast`, `SizeStatisticsTest.NoStatisticCountsTheRowsOfAChosenAmount`.
+- **Tests.** `size_of_single_amount.narrow_range_of_amount`, `SizeStatisticsTest.NoStatisticCountsTheRowsOfAChosenAmount`.
