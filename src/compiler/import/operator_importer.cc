@@ -106,8 +106,9 @@ bool IsPlainStringAggregate(const Json& call) {
 }
 
 // Like ImportWindowCall, for string_agg. `input_order` breaks the ties of the window's order.
+// A running RANGE frame is sorted for each row, in quadratic time, and so needs `permits_sorted_frames`.
 Window ImportOrderedWindowCall(const Json& json, const ExpressionImporter& importer,
-                               const std::vector<SortKey>& input_order) {
+                               const std::vector<SortKey>& input_order, bool permits_sorted_frames) {
   Json counting = json;
   counting["name"] = "count";
   for (const char* key : {"function_data", "arg_orders"}) counting.erase(key);
@@ -117,7 +118,11 @@ Window ImportOrderedWindowCall(const Json& json, const ExpressionImporter& impor
   call.arguments = {call.arguments.at(0),
                     MakeConstant(json.at("function_data").value("separator", ""), kVarcharType)};
   // DuckDB visits the rows of a frame in the window's order, which has no ties in a ROWS frame.
-  if (!HasValue(json, "arg_orders") && !frame.is_range && (frame.start || frame.end)) return window;
+  if (!HasValue(json, "arg_orders") && (frame.start || frame.end)) {
+    if (!frame.is_range) return window;
+    if (!permits_sorted_frames && !window.order.empty())
+      RefuseConstruct("string_agg over a RANGE frame", "use a ROWS frame");
+  }
   std::vector<SortKey> order;
   if (HasValue(json, "arg_orders")) order = importer.ImportOrder(json.at("arg_orders"));
   std::ranges::copy(window.order, std::back_inserter(order));
@@ -162,19 +167,24 @@ bool ReadsCte(const Json& json, const Json& cte_index) {
 }
 
 // Whether the operator `json`, or a descendant, has a call that follows the order of the rows of that CTE.
-bool AggregatesInCteOrder(const Json& json, const Json& cte_index) {
-  const auto follows_input = [](const Json& call) {
-    return !HasValue(call, "order_bys") && call.at("aggregate_type") != "DISTINCT" &&
-           (SelectsValueByOrder(call) || HasProperty(ResolveAggregateFunction(GetString(call, "name")),
-                                                     FunctionProperty::kDependsOnRowOrder));
+// With `includes_ties`, so does any window, and a call whose ties that order breaks.
+bool AggregatesInCteOrder(const Json& json, const Json& cte_index, bool includes_ties) {
+  const auto follows_input = [&](const Json& call) {
+    if (call.at("aggregate_type") == "DISTINCT" || (HasValue(call, "order_bys") && !includes_ties))
+      return false;
+    const Function function = ResolveAggregateFunction(GetString(call, "name"));
+    return SelectsValueByOrder(call) || HasProperty(function, FunctionProperty::kDependsOnRowOrder) ||
+           (includes_ties && HasProperty(function, FunctionProperty::kArgumentOfExtreme));
   };
+  if (includes_ties && json.at("type") == "LOGICAL_WINDOW" && ReadsCte(json, cte_index)) return true;
   const auto checks_subquery = [](const Json& call) { return IsSubqueryCheck(call, "count_star"); };
   if (json.at("type") == "LOGICAL_AGGREGATE_AND_GROUP_BY" && ReadsCte(json, cte_index) &&
       std::ranges::none_of(json.at("expressions"), checks_subquery) &&
       std::ranges::any_of(json.at("expressions"), follows_input))
     return true;
-  return std::ranges::any_of(json.at("children"),
-                             [&](const Json& child) { return AggregatesInCteOrder(child, cte_index); });
+  return std::ranges::any_of(json.at("children"), [&](const Json& child) {
+    return AggregatesInCteOrder(child, cte_index, includes_ties);
+  });
 }
 
 // Makes the one call of `window`, any_value() OVER (), return the first value of `input` that is not NULL.
@@ -443,7 +453,7 @@ Relation OperatorImporter::ImportWindow(const Json& json) {
   std::vector<Window> sorting_windows;
   for (const Json& call : json.at("expressions")) {
     Window window = options_.permits_cleartext_types && IsPlainStringAggregate(call)
-                        ? ImportOrderedWindowCall(call, importer, input.order)
+                        ? ImportOrderedWindowCall(call, importer, input.order, options_.uses_auxiliary_joins)
                         : ImportWindowCall(call, importer);
     const std::optional<RangeBounds> bounds = ImportRangeBounds(call, importer);
     if (window.partitions.size() > domain_width || !window.order.empty()) {
@@ -578,9 +588,10 @@ Relation OperatorImporter::ImportRecursiveCte(const Json& json) {
   if (HasValue(json, "key_targets")) RefuseConstruct("USING KEY", "aggregate outside the recursive CTE");
   CheckKeys(json, {"column_count", "ctename", "union_all"});
   const Relation anchor_rows = ImportUnorderedChild(json, 0);
-  // The working table has no order.
+  // The working table has no order. Without `uses_auxiliary_joins`, a refusal selects direct evaluation.
   if (options_.list_recursive_rows && !anchor_rows.order.empty() &&
-      AggregatesInCteOrder(json.at("children").at(1), json.at("table_index"))) {
+      AggregatesInCteOrder(json.at("children").at(1), json.at("table_index"),
+                           !options_.uses_auxiliary_joins)) {
     RefuseConstruct("an aggregate that depends on the order of the previous step's rows",
                     "write ORDER BY among its arguments");
   }

@@ -36,8 +36,8 @@ struct ReleasedReport {
   size_t latest_answer = 0;          // its index in `answers`
   std::string load_error;            // why that answer cannot be read now; `columns` is then empty
   std::string sql;                   // of that answer
-  // Returns the policy under which `sql` ran, or the current one if no coordinator has it. May call other
-  // coordinators, and throws EnvironmentError.
+  // Returns the policy under which `sql` ran, or the current one if this coordinator lacks it. Calls no
+  // other coordinator.
   std::function<const Federation&()> load_policy;
 };
 

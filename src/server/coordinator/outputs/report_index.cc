@@ -158,10 +158,17 @@ const Federation& ReportIndex::LoadPolicy(const std::string& policy_hash) {
   if (policy_hash == context_.federation.policy_hash) return context_.federation;
   if (const std::scoped_lock lock(mutex_); policies_by_hash_.contains(policy_hash))
     return policies_by_hash_.at(policy_hash);
-  std::optional<Federation> policy = FindEarlierPolicy(context_, policy_hash);
-  if (!policy) return context_.federation;
+  // A query on answer tables must not call another organization.
+  const std::optional<PolicyDocument> document = FindLocalPolicy(context_, policy_hash);
+  if (!document || document->policy_hash != policy_hash) return context_.federation;
+  Federation policy;
+  try {
+    policy = ParsePolicyDocument(*document);
+  } catch (const UserError&) {
+    return context_.federation;
+  }
   const std::scoped_lock lock(mutex_);
-  return policies_by_hash_.try_emplace(policy_hash, std::move(*policy)).first->second;
+  return policies_by_hash_.try_emplace(policy_hash, std::move(policy)).first->second;
 }
 
 }  // namespace tercet

@@ -21,20 +21,6 @@ constexpr Method<std::string, std::optional<PolicyDocument>> kFindStoredPolicy{
      .request_class = EgressClass::kControl,
      .response_class = EgressClass::kControl}};
 
-std::optional<PolicyDocument> FindLocalPolicy(const CoordinatorContext& context,
-                                              const std::string& policy_hash) {
-  if (policy_hash == context.federation.policy_hash) return MakePolicyDocument(context.federation);
-  std::optional<PolicyDocument> document;
-  context.log.ReadState([&](const LogState& state) {
-    for (const PolicyAdoption& adoption : state.GetPolicyChanges().ListAdoptions(context.organization)) {
-      if (adoption.vote.document.policy_hash == policy_hash) document = adoption.vote.document;
-    }
-  });
-  const bool is_hash =
-      !policy_hash.empty() && policy_hash.find_first_not_of("0123456789abcdef") == std::string::npos;
-  return document || !is_hash ? document : PolicyStore(context.state_directory).FindPolicy(policy_hash);
-}
-
 // Whether `statement` changes only the catalog, and runs no query.
 bool IsPlainDefinition(std::span<const SqlToken> statement) {
   const auto starts_with = [&](std::initializer_list<std::string_view> words) {
@@ -83,6 +69,20 @@ Federation ParseUntrustedPolicy(const PolicyDocument& document, const Federation
         fmt::join(statement | std::views::take(4) | std::views::transform(&SqlToken::text), " ")));
   }
   return ParsePolicyDocument(document);
+}
+
+std::optional<PolicyDocument> FindLocalPolicy(const CoordinatorContext& context,
+                                              const std::string& policy_hash) {
+  if (policy_hash == context.federation.policy_hash) return MakePolicyDocument(context.federation);
+  std::optional<PolicyDocument> document;
+  context.log.ReadState([&](const LogState& state) {
+    for (const PolicyAdoption& adoption : state.GetPolicyChanges().ListAdoptions(context.organization)) {
+      if (adoption.vote.document.policy_hash == policy_hash) document = adoption.vote.document;
+    }
+  });
+  const bool is_hash =
+      !policy_hash.empty() && policy_hash.find_first_not_of("0123456789abcdef") == std::string::npos;
+  return document || !is_hash ? document : PolicyStore(context.state_directory).FindPolicy(policy_hash);
 }
 
 std::optional<Federation> FindEarlierPolicy(const CoordinatorContext& context,

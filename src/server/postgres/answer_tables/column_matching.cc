@@ -54,41 +54,71 @@ bool DifferOnlyInArguments(std::string_view left, std::string_view right, const 
   return left == right;
 }
 
-// The lower-case tokens of the IN lists that follow a PIVOT in `sql`.
-std::vector<std::string> ListPivotLabels(const std::string& sql) {
+// The lower-case tokens of the IN lists of each FOR or ON clause that follows a PIVOT.
+std::vector<std::string> ListPivotLabels(const std::vector<SqlToken>& tokens) {
+  enum class Scope { kOther, kPivotClause, kLabelList };
   std::vector<std::string> labels;
+  std::vector<Scope> scopes = {Scope::kOther};  // of the statement and of each open parenthesis
   bool follows_pivot = false;
-  size_t list_depth = 0;
   SqlToken previous;
-  for (const SqlToken& token : TokenizeSql(sql)) {
+  for (const SqlToken& token : tokens) {
     follows_pivot |= token.Matches("pivot") || token.Matches("pivot_wider");
-    if (token.Matches("(") && (list_depth > 0 || (follows_pivot && previous.Matches("in")))) ++list_depth;
-    if (token.Matches(")") && list_depth > 0) --list_depth;
-    if (list_depth > 0) labels.push_back(ConvertToLowerCase(token.GetValue()));
+    const Scope scope = scopes.back();
+    if (token.Matches("(")) {
+      const bool starts_list = scope == Scope::kPivotClause && previous.Matches("in");
+      scopes.push_back(starts_list || scope == Scope::kLabelList ? Scope::kLabelList : Scope::kOther);
+    } else if (token.Matches(")")) {
+      if (scopes.size() > 1) scopes.pop_back();
+    } else if (scope == Scope::kLabelList) {
+      labels.push_back(ConvertToLowerCase(token.GetValue()));
+    } else if (follows_pivot && (token.Matches("for") || token.Matches("on"))) {
+      scopes.back() = Scope::kPivotClause;
+    } else if (token.Matches("where") || token.Matches("using")) {
+      scopes.back() = Scope::kOther;
+    }
     previous = token;
   }
   return labels;
 }
 
-// Keeps the case of a string in the name of an expression.
-std::string ConvertIdentifiersToLowerCase(std::string name) {
-  bool is_in_string = false;
-  for (char& character : name) {
-    if (character == '\'' && name.find('(') != std::string::npos) is_in_string = !is_in_string;
-    if (!is_in_string) character = ConvertLetterToLowerCase(character);
+// By character of `name`, a column of the report `tokens`: whether it is in a PIVOT label or a string.
+std::vector<bool> MarkValueCharacters(const std::string& name, const std::vector<SqlToken>& tokens) {
+  std::vector<bool> is_value(name.size());
+  const auto mark_range = [&](size_t start, size_t end) {
+    for (size_t index = start; index < end; ++index) is_value[index] = true;
+  };
+  const std::string delimited_name = "_" + ConvertToLowerCase(name) + "_";
+  for (const std::string& label : ListPivotLabels(tokens)) {
+    const std::string part = "_" + label + "_";
+    for (size_t start = delimited_name.find(part); start != std::string::npos;
+         start = delimited_name.find(part, start + 1))
+      mark_range(start, start + label.size());
   }
-  return name;
+  const auto is_alias = [&](const SqlToken& token) { return token.GetValue() == name; };
+  if (name.find('(') == std::string::npos || std::ranges::any_of(tokens, is_alias)) return is_value;
+  for (size_t start = name.find('\''); start != std::string::npos;) {
+    const size_t end = name.find('\'', start + 1);
+    if (end == std::string::npos) break;
+    mark_range(start, end);
+    start = name.find('\'', end + 1);
+  }
+  return is_value;
 }
 
 // Ignores the letter case of identifiers, but not that of the values which `name` contains.
 std::optional<size_t> FindSameColumn(const std::vector<std::string>& names, const std::string& name,
-                                     const std::vector<std::string>& pivot_labels) {
+                                     const std::string& sql) {
   auto match = std::ranges::find(names, name);
-  const auto is_in_name = [&](const std::string& label) {
-    return ("_" + ConvertToLowerCase(name) + "_").find("_" + label + "_") != std::string::npos;
-  };
-  if (match == names.end() && std::ranges::none_of(pivot_labels, is_in_name))
-    match = std::ranges::find(names, ConvertIdentifiersToLowerCase(name), ConvertIdentifiersToLowerCase);
+  if (match == names.end() && FindColumn(names, name)) {
+    const std::vector<bool> is_value = MarkValueCharacters(name, TokenizeSql(sql));
+    const auto normalize_case = [&](std::string text) {
+      for (size_t index = 0; index < std::min(text.size(), is_value.size()); ++index) {
+        if (!is_value[index]) text[index] = ConvertLetterToLowerCase(text[index]);
+      }
+      return text;
+    };
+    match = std::ranges::find(names, normalize_case(name), normalize_case);
+  }
   return match == names.end() ? std::nullopt : std::optional<size_t>(match - names.begin());
 }
 
@@ -103,11 +133,10 @@ std::vector<std::optional<size_t>> MatchColumns(const ReleasedReport& report, co
                                                 const std::vector<std::string>& names) {
   const DatedAnswer& latest = report.answers.at(report.latest_answer);
   const ArgumentPairs arguments = PairArguments(latest, answer);
-  const std::vector<std::string> pivot_labels = ListPivotLabels(report.sql);
   std::vector<std::optional<size_t>> sources;
   for (const std::string& name : report.columns.column_names) {
     const size_t column = sources.size();
-    std::optional<size_t>& source = sources.emplace_back(FindSameColumn(names, name, pivot_labels));
+    std::optional<size_t>& source = sources.emplace_back(FindSameColumn(names, name, report.sql));
     // Within one text, the position decides: a constant of another column can equal an argument.
     const bool has_same_text = latest.template_id == answer.template_id && column < names.size();
     if (has_same_text && name.find("CAST('") != std::string::npos &&

@@ -34,7 +34,7 @@ def case_median_beside_collation(federation: Federation) -> None:
 
 
 def case_median_evaluated_as_written(federation: Federation) -> None:
-    """A LIMIT that is a subquery selects the evaluation as written."""
+    """A LIMIT that is a percentage selects the evaluation as written."""
     check_medians_are_null(federation, "", "LIMIT 100 PERCENT")
 
 
