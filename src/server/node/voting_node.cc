@@ -18,6 +18,7 @@
 #include "server/monitoring/metrics_service.h"
 #include "server/monitoring/peer_web_page.h"
 #include "server/storage/policy_store.h"
+#include "server/storage/withdrawn_keys.h"
 
 namespace tercet {
 namespace {
@@ -25,6 +26,7 @@ namespace {
 constexpr std::chrono::milliseconds kTermCheckInterval{50};
 constexpr std::chrono::seconds kStartRetryInterval{1};
 constexpr std::chrono::seconds kDiskCheckInterval{1};
+constexpr std::chrono::seconds kKeyCheckInterval{1};
 
 size_t GetVoterIndex(const NodeConfig& config) {
   if (config.role == Role::kWorker) return kWitnessIndex;
@@ -56,17 +58,32 @@ void StoreFilePolicy(const NodeConfig& config, const Federation& federation) {
   }
 }
 
+// Outlasts a restart of the VotingNode: a new Voter would need both other voters before it could vote.
+struct VoterStorage {
+  VoterStorage(const NodeConfig& config, const NodeOptions& options)
+      : lock(config.state_directory / kVoterDirectoryName),
+        voter(config.state_directory / kVoterDirectoryName, options.lease_duration),
+        disk(config.state_directory) {}
+
+  const DirectoryLock lock;
+  Voter voter;
+  DiskStateStore disk;
+};
+
 class VotingNode : public Node {
  public:
-  VotingNode(const NodeConfig& config, NodeOptions options, ServiceFactory start_services)
+  VotingNode(const NodeConfig& config, NodeOptions options, ServiceFactory start_services,
+             Federation file_federation, Organization enforced_keys, TransportOptions transport_options,
+             std::shared_ptr<VoterStorage> storage)
       : config_(config),
         options_(std::move(options)),
         start_services_(std::move(start_services)),
-        federation_(LoadFederation(config.federation_file)),
-        voter_lock_(config.state_directory / kVoterDirectoryName),
-        voter_(config.state_directory / kVoterDirectoryName, options_.lease_duration),
-        disk_(config.state_directory),
-        transport_(MakeVoterTransportOptions(config, federation_)),
+        federation_(std::move(file_federation)),
+        enforced_keys_(std::move(enforced_keys)),
+        storage_(std::move(storage)),
+        voter_(storage_->voter),
+        disk_(storage_->disk),
+        transport_(std::move(transport_options)),
         election_(transport_, voter_, disk_, config.voter_addresses, GetVoterIndex(config),
                   options_.lease_duration) {
     std::filesystem::permissions(config.state_directory, std::filesystem::perms::owner_all);
@@ -92,6 +109,15 @@ class VotingNode : public Node {
     catch_up_thread_ = {};
     term_thread_ = {};  // the services' last writes need the transport
     transport_.Stop();
+  }
+
+  // Whether WithdrawnKeyStore has a revocation or retired CA of this organization that transport_ lacks.
+  bool HasOutdatedKeys() const {
+    Federation merged;
+    Organization& stored = merged.organizations[config_.organization] = enforced_keys_;
+    WithdrawnKeyStore(config_.state_directory, GetSystemFileSystem()).ApplyKeys(merged);
+    return stored.revoked_certificates != enforced_keys_.revoked_certificates ||
+           stored.ca_certificate != enforced_keys_.ca_certificate;
   }
 
  private:
@@ -135,6 +161,7 @@ class VotingNode : public Node {
 
   void RunTerm(const ElectionRecord& first_record, const std::stop_token& stop_token) {
     receiver_->SetActive(true);
+    if (HasOutdatedKeys()) throw EnvironmentError("the voter has yet to restart with the withdrawn keys");
     Leadership leadership(election_, first_record);
     if (leadership.GetEndToken().stop_requested()) return;
     MirrorSender mirror(election_, leadership, config_.state_directory);
@@ -189,9 +216,10 @@ class VotingNode : public Node {
   const NodeOptions options_;
   const ServiceFactory start_services_;
   const Federation federation_;
-  const DirectoryLock voter_lock_;
-  Voter voter_;
-  DiskStateStore disk_;
+  const Organization enforced_keys_;  // this organization in the trust store of transport_
+  const std::shared_ptr<VoterStorage> storage_;
+  Voter& voter_;
+  DiskStateStore& disk_;
   Transport transport_;
   Election election_;
   std::unique_ptr<MirrorReceiver> receiver_;
@@ -201,11 +229,70 @@ class VotingNode : public Node {
   std::jthread catch_up_thread_;
 };
 
+// A transport's trust store is constant, so newly withdrawn keys restart the VotingNode of a coordinator,
+// which ends its term and its connections. The restart does not read the voter's files again, so no edit can
+// fail it.
+class RestartableVotingNode : public Node {
+ public:
+  RestartableVotingNode(NodeConfig config, NodeOptions options, ServiceFactory start_services,
+                        Federation federation, TransportOptions transport_options)
+      : config_(std::move(config)),
+        options_(std::move(options)),
+        start_services_(std::move(start_services)),
+        file_federation_(federation),
+        federation_(std::move(federation)),
+        transport_options_(std::move(transport_options)),
+        storage_(std::make_shared<VoterStorage>(config_, options_)) {
+    StartVoter();
+    restart_thread_ = std::jthread([this](const std::stop_token& stop_token) { ServeRestarts(stop_token); });
+  }
+
+ private:
+  void StartVoter() {
+    WithdrawnKeyStore(config_.state_directory, GetSystemFileSystem()).ApplyKeys(federation_);
+    transport_options_.trust_store = TrustStore(federation_);
+    node_ = std::make_unique<VotingNode>(config_, options_, start_services_, file_federation_,
+                                         federation_.organizations.at(config_.organization),
+                                         transport_options_, storage_);
+  }
+
+  void ServeRestarts(const std::stop_token& stop_token) {
+    while (SleepFor(kKeyCheckInterval, stop_token)) {
+      try {
+        if (node_ && !node_->HasOutdatedKeys()) continue;
+        spdlog::info("event=voter_restarting cause=\"keys have been withdrawn\"");
+        node_.reset();
+        StartVoter();
+      } catch (const std::exception& error) {
+        spdlog::error("event=restart_failed cause={:?}", error.what());
+      }
+    }
+  }
+
+  const NodeConfig config_;
+  const NodeOptions options_;
+  const ServiceFactory start_services_;
+  const Federation file_federation_;
+  Federation federation_;  // with all withdrawn keys that have been read
+  TransportOptions transport_options_;
+  const std::shared_ptr<VoterStorage> storage_;
+  std::unique_ptr<VotingNode> node_;
+  std::jthread restart_thread_;
+};
+
 }  // namespace
 
 std::unique_ptr<Node> StartVotingNode(const NodeConfig& config, const NodeOptions& options,
                                       ServiceFactory start_services) {
-  return std::make_unique<VotingNode>(config, options, std::move(start_services));
+  Federation federation = LoadFederation(config.federation_file);
+  TransportOptions transport_options = MakeVoterTransportOptions(config, federation);
+  if (config.role == Role::kWorker) {  // a witness has no mirror, and so no WithdrawnKeyStore
+    return std::make_unique<VotingNode>(config, options, std::move(start_services), std::move(federation),
+                                        Organization{}, std::move(transport_options),
+                                        std::make_shared<VoterStorage>(config, options));
+  }
+  return std::make_unique<RestartableVotingNode>(config, options, std::move(start_services),
+                                                 std::move(federation), std::move(transport_options));
 }
 
 std::unique_ptr<Node> TryStartWitnessVoter(const NodeConfig& config) {

@@ -103,3 +103,26 @@ def case_revoked_coordinator_after_takeover(federation: Federation) -> None:
         has_answer = wait_until(lambda: list(directory.glob(pattern)), 90)
         diagnosis = re.findall(r"(?m)^standby.*", deployment.run_command("a", "doctor").output)
         check_condition(not has_answer, "no answer at the node with the revoked key", diagnosis)
+
+
+def case_revocation_stored_by_active_standby(federation: Federation) -> None:
+    """A standby that first reads the revocation at its takeover serves again while the other is down."""
+    with deploy_with_standby(federation, "abc") as deployment:
+        directory = federation.directory
+        deployment.load_amount("b", 3)
+        check_rows(deployment.run_sum(["b"]), [["3"]])
+        shutil.copytree(directory / "a", directory / "a_revoked", ignore=shutil.ignore_patterns("state"))
+        run_init_with_standby(deployment, "--revoke", "coordinator")
+        shutil.copy(directory / "a/members/a.toml", directory / "a_standby/members/a.toml")
+        fail_over(deployment)
+        wait_for_event(deployment, STANDBY, "voter_restarting")
+        wait_for_event(
+            deployment, STANDBY, "node_started", read_log(deployment, STANDBY).index("event=voter_restarting")
+        )
+        check_rows(deployment.run_sum(["b"]), [["3"]])
+        offset = len(read_log(deployment, STANDBY))
+        deployment.start_nodes("a_revoked/coordinator")
+        has_refused = wait_until(lambda: "has been revoked" in read_log(deployment, STANDBY)[offset:], 60)
+        check_condition(has_refused, "a refused handshake", read_log(deployment, STANDBY)[offset:])
+        answer_paths = list(directory.glob("a_revoked/state/coordinator/answers/*.value"))
+        check_condition(not answer_paths, "no answer at the node with the revoked key", answer_paths)
