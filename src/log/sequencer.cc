@@ -59,12 +59,14 @@ std::optional<std::string> FindMemberWithLaterEntries(const LogContext& context,
   }
   const std::chrono::milliseconds timeout = 2 * context.timeouts.poll_interval;
   const auto deadline = std::chrono::steady_clock::now() + timeout;
+  // An index beyond any log asks for the certificate alone: entries could outlast `timeout` on a slow link.
+  const FollowRequest request{.known = {.index = uint64_t{1} << 62U}};
   std::vector<uint64_t> committed_indexes(members.size());
   RunInParallel(members.size(), [&](size_t index) {
     do {
       try {
         const FollowResponse response =
-            context.call(members[index], kReadReplacement, FollowRequest{.known = last}, timeout, stop_token);
+            context.call(members[index], kReadReplacement, request, timeout, stop_token);
         committed_indexes[index] = response.certificate.position.index;
         return;
       } catch (const std::runtime_error& error) {
