@@ -36,12 +36,13 @@ class RowComparison {
     });
     const bool is_new_date = IsNewDate(runs);
     const auto has_equal_arguments = [&](const QueryRun& run) { return HasEqualArguments(run, is_new_date); };
-    if (runs.empty() || std::ranges::any_of(runs, [&](const QueryRun& run) {
-          return has_equal_arguments(run) && !FindChangingTable(run, is_new_date);
-        }))
-      return std::nullopt;
-    return ExposedChange{runs.back(), FindChangingTable(runs.back(), is_new_date),
-                         std::ranges::none_of(runs, has_equal_arguments)};
+    const auto is_equal = [&](const QueryRun& run) {
+      return has_equal_arguments(run) && !FindChangingTable(run, is_new_date);
+    };
+    const auto changed_run = std::find_if_not(runs.rbegin(), runs.rend(), is_equal);
+    if (changed_run == runs.rend() || HasClosestMatch(runs, is_equal)) return std::nullopt;
+    return ExposedChange{*changed_run, FindChangingTable(*changed_run, is_new_date),
+                         !HasClosestMatch(runs, has_equal_arguments)};
   }
 
   std::map<std::string, std::vector<QueryRun>> ListExposedOwners() const {
@@ -61,6 +62,39 @@ class RowComparison {
   }
 
  private:
+  using Parts = std::set<std::pair<std::string, std::string>>;  // table and owner
+
+  // The parts that can hide a change and that only one of `run` and `query_` reads.
+  Parts ListUnsharedParts(const QueryRun& run) const {
+    Parts parts;
+    const auto add_parts = [&](const SnapshotVersions& inputs, const SnapshotVersions& other_inputs) {
+      for (const auto& [table, versions] : inputs) {
+        for (const auto& [owner, version] : versions) {
+          if (CanHideChange(owner, version) && !FindVersion(other_inputs, table, owner))
+            parts.emplace(table, owner);
+        }
+      }
+    };
+    const SnapshotVersions run_inputs = SelectInputs(*run.batch->record, run.GetQuery());
+    add_parts(inputs_, run_inputs);
+    add_parts(run_inputs, inputs_);
+    return parts;
+  }
+
+  // Whether a run satisfies `is_match` and has only unshared parts that each non-matching run has too. Any
+  // other unshared part hid the difference from a non-matching run, which `query_` would expose.
+  bool HasClosestMatch(const std::vector<QueryRun>& runs,
+                       const std::function<bool(const QueryRun&)>& is_match) const {
+    std::set<Parts> matching_parts;
+    std::set<Parts> other_parts;
+    for (const QueryRun& run : runs)
+      (is_match(run) ? matching_parts : other_parts).insert(ListUnsharedParts(run));
+    return std::ranges::any_of(matching_parts, [&](const Parts& parts) {
+      return std::ranges::all_of(other_parts,
+                                 [&](const Parts& other) { return std::ranges::includes(other, parts); });
+    });
+  }
+
   // The runs whose answers differ from that of `query_` by the contribution of `owner`.
   std::vector<QueryRun> ListExposingRuns(const std::string& owner) const {
     const bool is_absent = query_.absent_owners.contains(owner);
@@ -69,9 +103,16 @@ class RowComparison {
              HasEqualCommonRows(run, owner);
     });
     const bool is_new_date = IsNewDate(history);
+    // A run with `owner` does not use up the business date for the other arguments of that night.
+    const bool ignores_date_argument =
+        is_new_date || (!is_absent && !batch_.business_date.empty() &&
+                        std::ranges::all_of(history, [&](const QueryRun& run) {
+                          return HasEqualParts(run) ||
+                                 run.batch->record->business_date != batch_.business_date;
+                        }));
     const auto has_pair = [&](bool ignores_tables) {
       return std::ranges::any_of(history, [&](const QueryRun& run) {
-        return HasEqualParts(run) && HasEqualArguments(run, is_new_date) &&
+        return HasEqualParts(run) && HasEqualArguments(run, ignores_date_argument) &&
                (ignores_tables || !FindChangingTable(run, is_new_date));
       });
     };
