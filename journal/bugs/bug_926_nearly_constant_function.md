@@ -1,10 +1,10 @@
-# Bug 926: a nearly constant function hid one contributor under a rule
+# Bug 926 (open): a nearly constant function hides one contributor under a rule
 
 - **Found by** the model that fixed [bug 922](bug_922_function_hides_difference.md), while looking for the same mistake elsewhere.
-- **Symptom.** Under `min_count` and `--allow-detail`, `sum(if(name = 'X', 200, 100))` or `sum(floor(days / 1e4 + 5))` beside `count(*)` described the only contributor with another result. So did `amount * if(name = 'X', 3, 2)` beside `sum(amount)`.
-- **Cause.** The rule counted the contributors whose result is not 0, and no other constant.
-- **Fix.** Arithmetic, roots, logarithms and the branches that read the table are on an allow-list. For any other function the rule finds the result that most contributors have, and the others must be enough or none (`FindGroupsWithVaryingStep`). An inner aggregate passes on the least and the greatest result.
+- **Symptom.** Under `min_count` and `--allow-detail`, `sum(floor(days / 1e4 + 5))` beside `count(*)` describes the only contributor with another result. So does `sum(amount * if(name = 'X', 3, 2))` beside `sum(amount)`.
+- **Cause.** The rule counts the contributors whose result is not 0, and no other constant.
+- **First failed attempt** (1c18fc50). For each function outside an allow-list (a *step*), the rule found the result that most contributors have, and required enough others or none. Ordinary weighted reports silently lost a third of their rows ([bug 946](bug_946_weighted_sum_loses_rows.md)).
+- **Second failed attempt** (e4811cc3). It skipped a step in a single sum, or beside a factor that nothing else reads. Currency-converted reports with several totals still lost their row ([bug 967](bug_967_converted_reports_lose_rows.md)), and other weights still leaked ([bug 949](bug_949_weights_hide_contributor.md)). Both attempts are reverted.
 - **Rejected.** Refusing a constant within such a function's operand: another table's column or `x / x` replaces the constant, and ordinary reports would fail. Judging each constant branch: one rare risk weight would remove the row.
-- **What remains.** A function that is only approximately constant gives the others a small weight, which `min_count` [does not measure](../../docs/disclosure_rules.md#limits). [Bug 949](bug_949_weights_hide_contributor.md) lists the other forms.
-- **Cost.** Per such function, one grouping by contributor and one by its result. A row is removed if few contributors have another result, unless nothing cancels the constant ([bug 946](bug_946_weighted_sum_loses_rows.md)).
-- **Tests.** `ruled_factors_and_remedies.nearly_constant_function`, `DisclosureRulesTest.ANearlyConstantFunctionHidesNoContributor` and `.ReleasesFunctionsThatAreConstantOrVaryAmongContributors`.
+- **Not tried.** Expanding all sums into polynomials, and testing a step only if a linear combination of the other totals equals its cofactor.
+- **Tests.** `ruled_factors_and_remedies.nearly_constant_function` and the cases of `ruled_nearly_constant_functions`, expected to fail. `DisclosureRulesTest.AScaledFlagHidesNoContributor` has the forms that the rule does judge.

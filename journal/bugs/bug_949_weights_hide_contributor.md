@@ -6,7 +6,7 @@
   - the third weight applies only to rows whose value is 0;
   - the weights come from a joined table;
   - the common weight is cancelled by a total that the rule does not relate to the weighted sum, such as that of an equal column.
-- **Cause.** `FindGroupsWithVaryingStep` finds the most frequent result in the whole group, not in each cell or among the rows with a value. Another table's column is no step. `ListCancellableSteps` relates totals only within one aggregate, and by the columns that they read.
+- **Cause.** The rule does not judge weights (bug 926). The reverted fix of that bug missed these forms too: it found the most frequent result of a function (a *step*) in the whole group, not in each cell or among the rows with a value, ignored another table's column, and related totals only by the columns that they read.
 - **Failed attempt.** Testing every step closed the last form, but silently removed a third or more of the rows of ordinary weighted reports ([bug 946](bug_946_weighted_sum_loses_rows.md)).
 - **Not tried.** Testing a step per cell, and only among rows with a nonzero product; making a joined factor a step if another call sums the same column.
 - **Tests.** `ruled_case_weights.third_weight_beside_filtered_sum`, `.weight_of_rows_without_value`, `.weight_from_lookup` and `.weight_beside_equal_column`, expected to fail.

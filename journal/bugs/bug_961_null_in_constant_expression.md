@@ -4,5 +4,5 @@
 - **Symptom.** Under `min_count` and `--allow-detail`, `avg(coalesce(ead / if(sector = 'shipping', NULL, ead), 0)), count(*)` gives the row count of the only customer in shipping.
 - **Cause.** With `coalesce`, the divisor has no `IS NOT NULL` cell (`ListSummands`), and the rule does not know that the quotient is 1 in all other rows.
 - **Rejected.** Restoring the cell for computed values: the ordinary `avg(coalesce(paid / nullif(amount, 0), 0))` would silently lose rows again, although `approve` names `coalesce` as the remedy.
-- **Not tried.** Making a quotient under `coalesce` a step.
+- **Not tried.** Treating a quotient under `coalesce` as a nearly constant function, which needs a fix of [bug 926](bug_926_nearly_constant_function.md).
 - **Test.** `ruled_case_weights.null_in_constant_expression`, expected to fail.

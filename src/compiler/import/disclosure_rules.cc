@@ -295,12 +295,6 @@ class RuleRewriter {
       CheckContributorTests(plan, use);
       for (const CellTests& cells : ListCellTests(aggregate, totals, use))
         keep_groups(FindGroupsWithLargeCells(aggregate.groups, totals.input, use, cells));
-      std::vector<ExpressionPtr> tested_steps;
-      for (const StepRange& step : totals.steps) {
-        if (GetMinBranchCount(use.rule) < 2 || ContainsEqual(tested_steps, step.minimum)) continue;
-        tested_steps.push_back(step.minimum);
-        keep_groups(FindGroupsWithVaryingStep(aggregate.groups, totals.input, use, step));
-      }
     }
     return result;
   }
@@ -452,40 +446,6 @@ class RuleRewriter {
           {is_released, TestCountsIsolateNoCell(results, count, GetMinBranchCount(use.rule), totals)});
     }
     return MakeFilter(totals.BuildNode(cells.BuildNode(contributors.BuildNode(input))), is_released);
-  }
-
-  // The groups other than those in which `step` has one result for most contributors, and too few have
-  // another.
-  PlanPtr FindGroupsWithVaryingStep(std::vector<ExpressionPtr> groups, const PlanPtr& input,
-                                    const RuleUse& use, const StepRange& step) {
-    using enum Function;
-    const size_t group_count = groups.size();
-    groups.push_back(MakeColumn(use.rows.column));
-    AggregateBuilder contributors(groups, next_id_);
-    const SqlType& type = step.minimum->type;
-    const ExpressionPtr minimum = contributors.AddCall({kMin, {step.minimum}}, type);
-    const ExpressionPtr maximum = contributors.AddCall({kMax, {step.maximum}}, type);
-    std::vector<ExpressionPtr> keys = contributors.ListFirstOutputs(groups.size());
-    const AggregateCall count_call{
-        .function = kCount, .arguments = {keys.back()}, .filter = MakePredicate(kIsNotNull, {minimum})};
-    keys.back() = MakeCase({MakePredicate(kEqual, {minimum, maximum}), minimum, MakeConstant({}, type)});
-    AggregateBuilder results(keys, next_id_);
-    const ExpressionPtr count = results.AddCall(count_call, kBigintType);
-    const ExpressionPtr has_one_result =
-        MakePredicate(kIsNotNull, {results.ListFirstOutputs(keys.size()).back()});
-    AggregateBuilder totals(results.ListFirstOutputs(group_count), next_id_);
-    const ExpressionPtr equal_count =
-        totals.AddCall({.function = kMax, .arguments = {count}, .filter = has_one_result}, kBigintType);
-    const ExpressionPtr total =
-        MakeCast(totals.AddCall({kSum, {count}}, GetSumType(kBigintType)), kBigintType);
-    const ExpressionPtr other_count = MakeFunction(kSubtract, {total, equal_count}, kBigintType);
-    const ExpressionPtr is_nearly_constant =
-        MakeConjunction({CompareCount(kGreater, other_count, 0),
-                         CompareCount(kLess, other_count, GetMinBranchCount(use.rule)),
-                         MakePredicate(kLess, {other_count, equal_count})});
-    return MakeFilter(
-        totals.BuildNode(results.BuildNode(contributors.BuildNode(input))),
-        MakePredicate(kNot, {MakePredicate(kCoalesce, {is_nearly_constant, MakeBoolean(false)})}));
   }
 
   // The first `group_count` columns of both plans are the groups.

@@ -81,25 +81,6 @@ ExpressionPtr MakeTermValue(const Summand& term) {
   return MakeCase({CombineConditions(term.conditions), term.value, MakeConstant({}, term.value->type)});
 }
 
-// The terms of all `arguments`, as ListSimpleTerms gives them.
-std::vector<Summand> ListAllSimpleTerms(const ExposedRows& rows, const std::vector<Summand>& arguments) {
-  std::vector<Summand> terms;
-  for (const Summand& argument : arguments)
-    std::ranges::copy(ListSimpleTerms(rows, argument), std::back_inserter(terms));
-  return terms;
-}
-
-// The ranges of `steps`, in which NULL counts as 0.
-std::vector<StepRange> ListStepRanges(const std::vector<Summand>& steps) {
-  std::vector<StepRange> ranges;
-  for (Summand step : steps) {
-    step.value = MakeFunction(kCoalesce, {step.value, MakeZero(step.value->type)}, step.value->type);
-    const ExpressionPtr value = MakeTermValue(step);
-    ranges.push_back({value, value});
-  }
-  return ranges;
-}
-
 // Makes an inner aggregate or a union also output each term of its values, without its factor:
 //
 //   sum(5 * x - 2 * y)   =>   sum(5 * x - 2 * y), sum(x), sum(y)
@@ -184,28 +165,6 @@ class TermCarrier {
     return counts;
   }
 
-  // The ranges of the cancellable steps within those of `summands` that are outputs of the source.
-  std::vector<StepRange> AddStepRanges(const std::vector<Summand>& summands) {
-    const std::vector<Summand> terms = ListAllSimpleTerms(inner_rows_, ListSourceArguments());
-    std::vector<StepRange> ranges;
-    for (const Summand& summand : summands) {
-      const std::optional<AggregateCall> call = FindCall(summand.value);
-      if (!call) continue;
-      const Summand argument = ParseSummand(call->arguments[0], inner_rows_.definitions);
-      const TermCollector collector(inner_rows_, argument);
-      std::vector<StepRange> inner_ranges = inner_->AddStepRanges(ListParts(argument, collector));
-      std::ranges::copy(ListStepRanges(ListCancellableSteps(inner_rows_, argument, terms)),
-                        std::back_inserter(inner_ranges));
-      const auto add_extreme = [&](Function function, const ExpressionPtr& value) {
-        const AggregateCall extreme{.function = function, .arguments = {nullptr}, .filter = call->filter};
-        return MakeTermValue({.conditions = summand.conditions, .value = AddOutput(extreme, value)});
-      };
-      for (const StepRange& range : inner_ranges)
-        ranges.push_back({add_extreme(kMin, range.minimum), add_extreme(kMax, range.maximum)});
-    }
-    return ranges;
-  }
-
   // The rows, which also output their operands and the added columns.
   PlanPtr BuildPlan() const { return ExposeOperands(rows_, scan_, BuildSource()).plan; }
 
@@ -221,16 +180,6 @@ class TermCarrier {
     if (index < aggregate_->groups.size()) return AggregateCall{kMin, {aggregate_->groups[index]}};
     const AggregateCall& call = aggregate_->calls[index - aggregate_->groups.size()];
     return IsCount(call) ? std::nullopt : std::optional(call);
-  }
-
-  // The first arguments of what computes the source's outputs.
-  std::vector<Summand> ListSourceArguments() const {
-    std::vector<Summand> arguments;
-    for (const PlanColumn& column : source_->columns) {
-      if (const std::optional<AggregateCall> call = FindCall(MakeColumn(column)))
-        arguments.push_back(ParseSummand(call->arguments[0], inner_rows_.definitions));
-    }
-    return arguments;
   }
 
   std::vector<ExpressionPtr> AddTerms(const ExpressionPtr& value) {
@@ -346,20 +295,6 @@ void AppendTermSums(const std::vector<Summand>& terms, bool has_known_term,
   }
 }
 
-// The ranges of the cancellable steps of `arguments`, which are all those of one aggregate.
-std::vector<StepRange> ListArgumentSteps(const ExposedRows& rows, const std::vector<Summand>& arguments,
-                                         TermCarrier& carrier) {
-  const std::vector<Summand> terms = ListAllSimpleTerms(rows, arguments);
-  std::vector<StepRange> ranges;
-  for (const Summand& argument : arguments) {
-    std::ranges::copy(ListStepRanges(ListCancellableSteps(rows, argument, terms)),
-                      std::back_inserter(ranges));
-    std::ranges::copy(carrier.AddStepRanges(ListParts(argument, TermCollector(rows, argument))),
-                      std::back_inserter(ranges));
-  }
-  return ranges;
-}
-
 }  // namespace
 
 RuleTotals ListRuleTotals(const Aggregate& aggregate, const PlanPtr& input, const PlanPtr& scan,
@@ -370,7 +305,6 @@ RuleTotals ListRuleTotals(const Aggregate& aggregate, const PlanPtr& input, cons
   std::vector<Summand> summands;
   std::vector<Summand> operands;
   std::vector<Summand> simple_terms;
-  std::vector<Summand> arguments;
   for (const AggregateCall& call : aggregate.calls) {
     const bool is_sum = call.function == kSum || call.function == kAvg;
     if (is_sum || IsCount(call))
@@ -384,11 +318,7 @@ RuleTotals ListRuleTotals(const Aggregate& aggregate, const PlanPtr& input, cons
     if (is_sum) AppendTermSums(collector.terms, collector.has_known_term, totals.term_sums);
     if (is_sum) std::ranges::copy(ListSimpleTerms(rows, argument), std::back_inserter(simple_terms));
     if (!is_sum) carrier.ExpandSummands({argument});  // refuses a known term
-    arguments.push_back(argument);
   }
-  // No other call cancels the steps of a single sum.
-  if (aggregate.calls.size() != 1 || aggregate.calls.front().function != kSum)
-    totals.steps = ListArgumentSteps(rows, arguments, carrier);
   for (Summand& summand : summands) {
     if (const Summand unscaled = RemoveFactors(rows, summand); unscaled.value) summand = unscaled;
   }

@@ -13,18 +13,11 @@
 
 namespace tercet {
 
-// The least and the greatest result of one step (summand_terms.h) that a row stands for. NULL if it has none.
-struct StepRange {
-  ExpressionPtr minimum;
-  ExpressionPtr maximum;
-};
-
 struct RuleTotals {
   PlanPtr input;  // also outputs the columns that the other fields read
   std::vector<Division> divisions;
   std::vector<Division> column_divisions;  // of the sums and differences of columns within functions
-  std::vector<StepRange> steps;  // one that is nearly constant hides the contributors for which it differs
-  std::vector<AggregateCall> term_sums;  // of the terms of each sum that is not plain
+  std::vector<AggregateCall> term_sums;    // of the terms of each sum that is not plain
   // The counts, if the NULLs of stored columns divide them further than in `divisions`.
   std::optional<Division> null_counts;
 };

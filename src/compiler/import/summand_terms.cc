@@ -135,9 +135,6 @@ void TermCollector::CollectOperand(const ExpressionPtr& operand, const std::vect
   const Summand summand = ParseSummand(operand, rows_.definitions, conditions);
   if (!IsDerived(rows_, summand.value)) {
     has_known_term |= is_added && !IsZero(operand) && !IsNullLiteral(operand);
-    // A condition on the table switches it.
-    if (IsDerived(rows_, operand) && IsNumberType(operand->type))
-      steps.push_back({.conditions = conditions, .value = operand});
     return;
   }
   if (!IsNumberType(summand.value->type)) return;
@@ -155,11 +152,9 @@ void TermCollector::CollectParts(const Summand& summand, bool is_added) {
     conditions.back() = MakePredicate(kNot, {MakePredicate(kCoalesce, {condition, MakeBoolean(false)})});
   };
   if (value->kind == ExpressionKind::kCase) {
-    const size_t part_count = terms.size() + operands.size();
     for (size_t index = 0; index + 1 < arguments.size(); index += 2)
       collect_branch(arguments[index], arguments[index + 1]);
     CollectOperand(arguments.back(), conditions, is_added);
-    if (part_count == terms.size() + operands.size()) CollectStep(summand);  // no branch reads the table
   } else if (IsCallOf(value, {kCoalesce})) {
     for (const ExpressionPtr& argument : arguments)
       collect_branch(MakePredicate(kIsNotNull, {argument}), argument);
@@ -172,28 +167,11 @@ void TermCollector::CollectParts(const Summand& summand, bool is_added) {
   } else if (IsCallOf(value, {kTry})) {
     for (const ColumnId column : GetColumns(value))
       CollectOperand(MakeColumn(FindColumn(rows_.plan, column)), conditions, /*is_added=*/false);
-    CollectStep(summand);
   } else {
     const bool is_linear = IsCallOf(value, {kAdd, kSubtract}) || value->kind == ExpressionKind::kCast;
     for (const ExpressionPtr& argument : arguments)
       CollectOperand(argument, conditions, is_added && is_linear);
-    CollectStep(summand);
   }
-}
-
-void TermCollector::CollectStep(const Summand& summand) {
-  ExpressionPtr value = summand.value;
-  if (IsColumn(value) || !IsNumberType(value->type) ||
-      IsCallOf(value, {kAdd, kSubtract, kMultiply, kDivide, kSqrt, kCbrt, kLn, kLog, kLog2, kLog10}))
-    return;
-  if (IsCallOf(value, {kAbs})) {
-    // It is linear where the sign is constant. A column is compared with it like any other value.
-    const ExpressionPtr operand = ParseSummand(value->arguments[0], rows_.definitions).value;
-    if (operand && IsColumn(operand)) return;
-    const ExpressionPtr is_negative = MakePredicate(kLess, {value->arguments[0], MakeZero(value->type)});
-    value = MakeCast(is_negative, kBigintType);
-  }
-  steps.push_back({.conditions = summand.conditions, .value = value});
 }
 
 std::vector<Summand> ListParts(const Summand& summand, const TermCollector& collector) {
@@ -251,24 +229,6 @@ std::vector<std::vector<Summand>> ListCancellableColumns(const ExposedRows& rows
   }
   std::erase_if(groups, [](const std::vector<Summand>& group) { return group.empty(); });
   return groups;
-}
-
-std::vector<Summand> ListCancellableSteps(const ExposedRows& rows, const Summand& argument,
-                                          const std::vector<Summand>& terms) {
-  TermCollector collector(rows, argument);
-  if (collector.has_known_term || collector.steps.empty()) return collector.steps;
-  const UniqueFactors unique_factors(rows, terms);
-  std::vector<ExpressionPtr> cancellable_steps;
-  std::vector<ExpressionPtr> other_steps;
-  for (const Summand& term : ListSimpleTerms(rows, argument)) {
-    const bool has_unique_factor = !unique_factors.ListColumns(term).empty();
-    for (const Summand& step : TermCollector(rows, term).steps)
-      (has_unique_factor ? other_steps : cancellable_steps).push_back(step.value);
-  }
-  std::erase_if(collector.steps, [&](const Summand& step) {
-    return ContainsEqual(other_steps, step.value) && !ContainsEqual(cancellable_steps, step.value);
-  });
-  return collector.steps;
 }
 
 }  // namespace tercet

@@ -1,6 +1,6 @@
 // The parts of an aggregate's argument that a disclosure rule judges.
 //
-//   x + 2 * y * floor(z)      terms: x, 2 * y * floor(z)      operands: y, floor(z), z      steps: floor(z)
+//   x + 2 * y * floor(z)      terms: x, 2 * y * floor(z)      operands: y, floor(z), z
 #pragma once
 
 #include <set>
@@ -25,14 +25,12 @@ class TermCollector {
 
   std::vector<Summand> terms;     // which it adds or chooses among
   std::vector<Summand> operands;  // of its other functions
-  std::vector<Summand> steps;     // results that can be equal for different operands
   bool has_known_term = false;    // one that does not read the table
 
  private:
   void CollectOperand(const ExpressionPtr& operand, const std::vector<ExpressionPtr>& conditions,
                       bool is_added);
   void CollectParts(const Summand& summand, bool is_added);
-  void CollectStep(const Summand& summand);
 
   const ExposedRows& rows_;
   std::set<ExpressionPtr> visited_;  // definitions share their operands
@@ -53,10 +51,5 @@ std::vector<Summand> ListSimpleTerms(const ExposedRows& rows, const Summand& sum
 // or divided by a *unique factor*: another column, or one plus a constant, that no other factor reads.
 std::vector<std::vector<Summand>> ListCancellableColumns(const ExposedRows& rows,
                                                          const std::vector<Summand>& terms);
-
-// The steps of `argument`, except those of a term that has a unique factor. `terms` are the results of
-// ListSimpleTerms for all arguments of the aggregate.
-std::vector<Summand> ListCancellableSteps(const ExposedRows& rows, const Summand& argument,
-                                          const std::vector<Summand>& terms);
 
 }  // namespace tercet

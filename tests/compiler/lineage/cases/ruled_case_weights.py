@@ -13,7 +13,8 @@ def start_weighted_loans(federation: Federation, rule: str) -> None:
         federation,
         "CREATE TABLE loans (bank INTEGER NOT NULL, customer BIGINT NOT NULL, product VARCHAR NOT NULL, "
         "sector VARCHAR NOT NULL, currency VARCHAR NOT NULL, ead INTEGER NOT NULL, balance INTEGER NOT NULL, "
-        "collateral INTEGER NOT NULL, lgd DOUBLE NOT NULL, rate DOUBLE NOT NULL);",
+        "collateral INTEGER NOT NULL, lgd DOUBLE NOT NULL, rate DOUBLE NOT NULL, "
+        "days INTEGER NOT NULL);",
         f'[tables.loans]\n{OWNERS}keys = [["customer"]]\n{rule}\n',
     )
     for bank, owner in enumerate("bcd", start=1):
@@ -26,7 +27,8 @@ def start_weighted_loans(federation: Federation, rule: str) -> None:
             if(bank = 3 AND i % 10 = 0, 'USD', 'EUR') AS currency, (1000 + i * 37 % 991)::INTEGER AS ead,
             if(bank = 2 AND product = 'card', ead - 100, ead)::INTEGER AS balance,
             if(product = 'card', 0, 2 * ead)::INTEGER AS collateral, (0.3 + i % 4 / 10)::DOUBLE AS lgd,
-            (0.01 + i % 7 / 100)::DOUBLE AS rate FROM range(400) n(i)""",
+            (0.01 + i % 7 / 100)::DOUBLE AS rate, if(customer = 7, 1000000, 1) AS days
+            FROM range(400) n(i)""",
         )
 
 
@@ -54,7 +56,6 @@ def case_third_weight_beside_filtered_sum(federation: Federation) -> None:
     """The first total, minus 0.75 times the second, plus 0.4 times the third, is 0.75 times loan 7."""
     start_weighted_loans(federation, CUSTOMER_RULE)
     query = "sum(ead * CASE WHEN sector = 'shipping' THEN 1.5 {} ELSE 0.75 END), sum(ead){}"
-    check_row_count(federation, 0, query.format("", ""))
     branch, subtotal = "WHEN product = 'mortgage' THEN 0.35", ", sum(ead) FILTER (product = 'mortgage')"
     check_row_count(federation, 0, query.format(branch, subtotal))
 
@@ -63,7 +64,6 @@ def case_weight_of_rows_without_value(federation: Federation) -> None:
     """Cards have no collateral. 0.8 times the second total, minus the first, is 0.3 times that of loan 7."""
     start_weighted_loans(federation, CUSTOMER_RULE)
     query = "sum(collateral * CASE {} WHEN sector = 'shipping' THEN 0.5 ELSE 0.8 END), sum(collateral)"
-    check_row_count(federation, 0, query.format(""))
     check_row_count(federation, 0, query.format("WHEN product = 'card' THEN 0"))
 
 
@@ -104,7 +104,6 @@ def case_weight_beside_equal_column(federation: Federation) -> None:
     """At bank 1 `balance` equals `ead`, so the first total minus 0.75 times the second shows loan 7."""
     start_weighted_loans(federation, CUSTOMER_RULE)
     query = "sum(ead * CASE WHEN sector = 'shipping' THEN 1.5 ELSE 0.75 END), sum({})"
-    check_row_count(federation, 0, query.format("ead"), "loans WHERE bank = 1")
     check_row_count(federation, 0, query.format("balance"), "loans WHERE bank = 1")
 
 

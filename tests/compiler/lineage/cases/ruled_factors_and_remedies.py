@@ -101,8 +101,14 @@ def case_difference_within_product(federation: Federation) -> None:
 
 
 def case_nearly_constant_function(federation: Federation) -> None:
-    """The total minus 5 times the count is the number of loans in arrears. A varying function is released."""
+    """The total minus 5 times the count is the number of loans in arrears."""
     start_monthly_loans(federation)
     for make_query in (make_totals, make_subtotals):
         check_released_banks(federation, make_query("sum(ceil(5 - paid / 1e4 + 0.05))", "count(*)"), "12")
+
+
+def case_varying_function_keeps_rows(federation: Federation) -> None:
+    """The rounded product differs among the borrowers of each bank."""
+    start_monthly_loans(federation)
+    for make_query in (make_totals, make_subtotals):
         check_released_banks(federation, make_query("sum(round(amount * rate, 2))", "count(*)"), "123")
