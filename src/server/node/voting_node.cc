@@ -111,13 +111,14 @@ class VotingNode : public Node {
     transport_.Stop();
   }
 
-  // Whether WithdrawnKeyStore has a revocation or retired CA of this organization that transport_ lacks.
+  // Whether WithdrawnKeyStore has a revocation of this organization that transport_ lacks. A new CA takes
+  // effect with the process's next start, which also loads the certificate that this CA has signed.
   bool HasOutdatedKeys() const {
     Federation merged;
     Organization& stored = merged.organizations[config_.organization] = enforced_keys_;
     WithdrawnKeyStore(config_.state_directory, GetSystemFileSystem()).ApplyKeys(merged);
-    return stored.revoked_certificates != enforced_keys_.revoked_certificates ||
-           stored.ca_certificate != enforced_keys_.ca_certificate;
+    return stored.ca_certificate == enforced_keys_.ca_certificate &&
+           stored.revoked_certificates != enforced_keys_.revoked_certificates;
   }
 
  private:
