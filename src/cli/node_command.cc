@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 #include <csignal>
+#include <functional>
 #include <system_error>
 
 #include "cli/commands.h"
@@ -33,17 +34,18 @@ bool IsResourceShortage(const std::exception& error) {
   return dynamic_cast<const std::bad_alloc*>(&error) != nullptr;
 }
 
-// Null if one of `stop_signals` arrives during a shortage.
-std::unique_ptr<Node> StartNodeWithRetries(const NodeConfig& config, const sigset_t& stop_signals) {
+// Repeats `start` until it returns. False if one of `stop_signals` arrives during a shortage.
+bool StartWithRetries(const std::function<void()>& start, const sigset_t& stop_signals) {
   do {
     try {
-      return StartNode(config, {.owns_process = true});
+      start();
+      return true;
     } catch (const std::exception& error) {
       if (!IsResourceShortage(error)) throw;
       spdlog::error("event=start_failed cause=\"waiting for memory or a thread\" detail={:?}", error.what());
     }
   } while (sigtimedwait(&stop_signals, nullptr, &kStartRetryInterval) < 0);
-  return nullptr;
+  return false;
 }
 
 void RunNode(const std::filesystem::path& config_path) {
@@ -58,12 +60,13 @@ void RunNode(const std::filesystem::path& config_path) {
   SetLogfmtPattern(fmt::format("{}/{}", config.organization, config.name));
   RetrySmallAllocations();
   {
-    const std::jthread heartbeats = StartEncryptionHeartbeats(config);
+    std::jthread heartbeats;
+    if (!StartWithRetries([&] { heartbeats = StartEncryptionHeartbeats(config); }, signals)) return;
     EnableStateEncryption(config_path.parent_path(), config.state_directory,
                           [&] { return TryStartWitnessVoter(config); });
   }
-  const std::unique_ptr<Node> node = StartNodeWithRetries(config, signals);
-  if (!node) return;
+  std::unique_ptr<Node> node;
+  if (!StartWithRetries([&] { node = StartNode(config, {.owns_process = true}); }, signals)) return;
   int signal_number = 0;
   sigwait(&signals, &signal_number);
   spdlog::info("event=node_stopping signal={}", signal_number);

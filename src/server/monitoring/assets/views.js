@@ -119,7 +119,7 @@ export function createEgressTable({ rows, unreachable_nodes: unreachableNodes, h
     dataRows.length ? createElement("table", {}, createRow("th", ["Content", "To", "Permitted by", "Size"]), dataRows) : null,
     dataRows.length || unreachableNodes.length ? null : createNote("Nothing has left for this batch."),
     hasUncountedRow && hasRestartedNode
-      ? createNote("A node has restarted since this batch began. If it crashed, the counts of its last second are missing.")
+      ? createNote("A node has restarted since this batch began. If it crashed, the counts of its last second are missing, so permitted content may have left although none is counted.")
       : null,
     unreachableNodes.length ? createElement("p", { class: "alert" }, `The ledger of ${unreachableNodes.join(", ")} is missing from these sums.`) : null,
   ];
