@@ -36,9 +36,11 @@ struct ReleasedReport {
   size_t latest_answer = 0;          // its index in `answers`
   std::string load_error;            // why that answer cannot be read now; `columns` is then empty
   std::string sql;                   // of that answer
-  // Returns the policy under which `sql` ran, or the current one if this coordinator lacks it. Calls no
-  // other coordinator.
+  std::string policy_hash;           // of the policy under which `sql` ran
+  // Returns that policy, or the current one if this coordinator lacks it. Calls no other coordinator.
   std::function<const Federation&()> load_policy;
+  // A VARCHAR among `columns` may be the text of a FLOAT, an INTERVAL or the like.
+  bool has_unverified_types = false;
 };
 
 }  // namespace tercet

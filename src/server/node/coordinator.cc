@@ -524,6 +524,8 @@ class Coordinator : public Node {
     });
     loops_.StartLoop("the error classes of purged queries", true, kLoopInterval,
                      [this] { answers_.RestorePurgedFailures(); });
+    loops_.StartLoop("the policies of earlier reports", true, kLoopInterval,
+                     [this] { report_index_.FetchMissingPolicies(); });
     loops_.StartLoop("the removal of purged outputs", false, kLoopInterval, [this] {
       answers_.RemovePurgedAnswers();
       output_shares_.RemovePurgedOutputs();

@@ -1,5 +1,7 @@
 #include "server/coordinator/outputs/report_index.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <optional>
 #include <utility>
@@ -12,6 +14,8 @@
 
 namespace tercet {
 namespace {
+
+constexpr std::chrono::seconds kPolicyFetchInterval{5};
 
 struct Run {
   DatedAnswer answer;
@@ -69,14 +73,17 @@ bool IsPartOf(const CoordinatorContext& context, const Run& run, const BatchQuer
   });
 }
 
-std::map<std::string, ReportRuns> CollectRuns(const CoordinatorContext& context, const Answers& answers) {
-  // Any organization can submit any text under any name for this recipient, so only its own batches count.
-  const auto is_listed = [&](const LoggedBatch& batch) {
+// Any organization can submit any text under any name for this recipient, so only its own batches count.
+std::vector<LoggedBatch> ListReportBatches(const CoordinatorContext& context) {
+  return context.ListBatches([&](const LoggedBatch& batch) {
     return batch.original_id.empty() && batch.record->recipient == context.organization &&
            batch.IsNamedBy(context.organization) && !batch.record->business_date.empty();
-  };
+  });
+}
+
+std::map<std::string, ReportRuns> CollectRuns(const CoordinatorContext& context, const Answers& answers) {
   std::map<std::string, ReportRuns> reports;
-  for (const LoggedBatch& batch : context.ListBatches(is_listed)) {
+  for (const LoggedBatch& batch : ListReportBatches(context)) {
     const BatchStatus status{.batch_id = context.GetBatchName(batch),
                              .log_index = batch.log_index,
                              .business_date = batch.record->business_date};
@@ -124,8 +131,8 @@ std::vector<ReleasedReport> ReportIndex::ListReports() {
         latest_order = std::move(order);
         report.latest_answer = report.answers.size() - 1;
         report.sql = runs.released->batch->queries[runs.released->query_index].sql;
-        report.load_policy =
-            std::bind_front(&ReportIndex::LoadPolicy, this, runs.released->batch->policy_hash);
+        report.policy_hash = runs.released->batch->policy_hash;
+        report.load_policy = std::bind_front(&ReportIndex::LoadPolicy, this, report.policy_hash);
         latest_batch_id = runs.released->answer.exact_batch_id;
       }
     }
@@ -138,6 +145,29 @@ std::vector<ReleasedReport> ReportIndex::ListReports() {
     reports.push_back(std::move(report));
   }
   return reports;
+}
+
+void ReportIndex::FetchMissingPolicies() {
+  if (std::chrono::steady_clock::now() < next_fetch_time_) return;
+  std::set<std::string> hashes;
+  for (const LoggedBatch& batch : ListReportBatches(context_)) {
+    if (!batch.is_purged) hashes.insert(batch.record->policy_hash);
+  }
+  try {
+    for (const std::string& hash : hashes) {
+      if (const std::scoped_lock lock(mutex_); policies_by_hash_.contains(hash)) continue;
+      if (FindLocalPolicy(context_, hash)) continue;
+      std::optional<Federation> policy = FindEarlierPolicy(context_, hash);
+      const std::scoped_lock lock(mutex_);
+      if (policy) policies_by_hash_.try_emplace(hash, std::move(*policy));
+    }
+    next_fetch_time_ = std::chrono::steady_clock::time_point::max();  // later batches have the running policy
+  } catch (const std::exception& error) {
+    // The coordinator serves without the policy.
+    if (next_fetch_time_ == std::chrono::steady_clock::time_point())
+      spdlog::warn("event=report_policy_not_fetched cause={:?}", error.what());
+    next_fetch_time_ = std::chrono::steady_clock::now() + kPolicyFetchInterval;
+  }
 }
 
 RowSet ReportIndex::LoadColumns(const std::string& report_name, const std::string& exact_batch_id) {

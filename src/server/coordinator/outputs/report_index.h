@@ -2,6 +2,7 @@
 // the opened outputs, so nothing is stored for it.
 #pragma once
 
+#include <chrono>
 #include <map>
 #include <mutex>
 #include <string>
@@ -19,6 +20,9 @@ class ReportIndex {
 
   // The reports that have an opened answer, by name. Throws EnvironmentError.
   std::vector<ReleasedReport> ListReports();
+  // Asks the other coordinators for the policies of this organization's reports that a disk loss has removed.
+  // One thread calls it, independently of any query. A later call repeats a failed request.
+  void FetchMissingPolicies();
 
  private:
   struct CachedColumns {
@@ -34,6 +38,7 @@ class ReportIndex {
   std::mutex mutex_;
   std::map<std::string, CachedColumns> columns_by_report_;
   std::map<std::string, Federation> policies_by_hash_;
+  std::chrono::steady_clock::time_point next_fetch_time_;  // for FetchMissingPolicies only
 };
 
 }  // namespace tercet

@@ -18,7 +18,8 @@ namespace tercet {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatedAnswer, business_date, arguments, batch_id, absent_owners,
                                    stale_owners, template_id)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReleasedReport, name, number, answers, columns, latest_answer, sql)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReleasedReport, name, number, answers, columns, latest_answer, sql,
+                                   has_unverified_types)
 
 namespace postgres {
 

@@ -177,8 +177,11 @@ std::vector<ReleasedReport> AnswerReader::ListCatalogReports(const std::string& 
 std::vector<ReleasedReport> AnswerReader::LoadReports(const std::set<std::string>& names) {
   std::vector<ReleasedReport> reports = SelectReports(services_.list_reports(), names);
   for (ReleasedReport& report : reports) {
-    if (std::ranges::count(report.columns.column_types, kVarcharType) > 0)
-      RestoreComputedTypes(report.columns, DescribeComputedColumns(report.load_policy(), report.sql));
+    if (std::ranges::count(report.columns.column_types, kVarcharType) == 0) continue;
+    const Federation& policy = report.load_policy();
+    const bool is_restored =
+        RestoreComputedTypes(report.columns, DescribeComputedColumns(policy, report.sql));
+    report.has_unverified_types = !is_restored || policy.policy_hash != report.policy_hash;
   }
   return reports;
 }

@@ -47,10 +47,16 @@ bool IsReservedName(const std::string& name) {
 SqlType GetStoredType(const SqlType& type) { return type.kind == TypeKind::kOther ? kVarcharType : type; }
 
 // The text of these types neither sorts nor compares like their values.
+constexpr auto kRestoredTypeNames = std::to_array<std::string_view>(
+    {"FLOAT", "INTERVAL", "TIME", "TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP_NS"});
+
 SqlType GetTableType(const SqlType& type) {
-  static const std::set<std::string> kNames = {"FLOAT",       "INTERVAL",     "TIME",
-                                               "TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP_NS"};
-  return kNames.contains(type.name) ? type : GetStoredType(type);
+  return std::ranges::count(kRestoredTypeNames, type.name) > 0 ? type : GetStoredType(type);
+}
+
+// A condition that the stored text in `column` is that of a value of the type `type_name`, or NULL.
+std::string FormatExactTextTest(size_t column, std::string_view type_name) {
+  return fmt::format("(TRY_CAST(c{0} AS {1})::VARCHAR IS NOT DISTINCT FROM c{0})", column, type_name);
 }
 
 // std::nullopt unless `target_type` holds the same value.
@@ -112,6 +118,7 @@ class TableBuilder {
         FormatLookup([](const DatedAnswer& answer) { return SqlValue(answer.business_date); }, "DATE")};
     for (size_t column = 0; column < types_.size(); ++column) {
       FindInexactTexts(column);
+      FindAmbiguousTexts(column);
       std::string cases;
       for (const auto& [answer_index, message] : errors_[column])
         cases += fmt::format(" WHEN {} THEN error({})", answer_index, QuoteString(message));
@@ -149,11 +156,32 @@ class TableBuilder {
   void FindInexactTexts(size_t column) {
     const SqlType type = GetTableType(report_.columns.column_types[column]);
     if (type == types_[column]) return;
-    const RowSet answers = connection_.QueryRows(fmt::format(
-        "SELECT DISTINCT answer_index FROM {0} WHERE TRY_CAST(c{1} AS {2})::VARCHAR IS DISTINCT FROM c{1}",
-        storage_name_, column, type.name));
+    const RowSet answers =
+        connection_.QueryRows(fmt::format("SELECT DISTINCT answer_index FROM {} WHERE NOT {}", storage_name_,
+                                          FormatExactTextTest(column, type.name)));
     for (const SqlRow& row : answers.rows)
       AddConversionError(kVarcharType, std::get<BigInt>(row[0]).get_ui(), column);
+  }
+
+  // Without the report's types, only a text that no other type has shows that a column is a VARCHAR.
+  void FindAmbiguousTexts(size_t column) {
+    if (!report_.has_unverified_types || report_.columns.column_types[column] != kVarcharType) return;
+    for (const std::string_view type_name : kRestoredTypeNames) {
+      const RowSet answers = connection_.QueryRows(
+          fmt::format("SELECT answer_index FROM {} GROUP BY 1 HAVING count(c{}) > 0 AND bool_and({})",
+                      storage_name_, column, FormatExactTextTest(column, type_name)));
+      for (const SqlRow& row : answers.rows) {
+        const size_t answer_index = std::get<BigInt>(row[0]).get_ui();
+        errors_[column].try_emplace(
+            answer_index,
+            fmt::format(
+                "column {0} of report {1} may be {2} or VARCHAR, since this coordinator lacks the policy "
+                "under which the report ran; retry once the other coordinators are reachable, run the "
+                "report again, or read tercet.answer('{3}', '{1}')",
+                report_.columns.column_names[column], report_.name, type_name,
+                report_.answers.at(answer_index).batch_id));
+      }
+    }
   }
 
   void AddConversionError(const SqlType& type, size_t answer_index, size_t column) {
@@ -184,12 +212,13 @@ class TableBuilder {
 
 }  // namespace
 
-void RestoreComputedTypes(RowSet& columns, const RowSet& computed_columns) {
-  if (columns.column_types.size() != computed_columns.column_types.size()) return;
+bool RestoreComputedTypes(RowSet& columns, const RowSet& computed_columns) {
+  if (columns.column_types.size() != computed_columns.column_types.size()) return false;
   for (size_t index = 0; index < columns.column_types.size(); ++index) {
     const SqlType& type = computed_columns.column_types[index];
     if (columns.column_types[index] == GetStoredType(type)) columns.column_types[index] = GetTableType(type);
   }
+  return true;
 }
 
 RowSet MakeTableColumns(const ReleasedReport& report) {

@@ -24,12 +24,13 @@ using LoadedAnswers = std::map<size_t, PackedRows>;
 RowSet MakeTableColumns(const ReleasedReport& report);
 
 // Creates the table, in both schemas, with the rows of `answers`. A column of an earlier answer whose values
-// do not have the table's type raises an error when a statement reads it. Throws DuckDbError.
+// do not have the table's type raises an error when a statement reads it. So does one whose type is
+// unverified, if its values can be of another type than VARCHAR. Throws DuckDbError.
 void CreateAnswerTable(DuckDbConnection& connection, const ReleasedReport& report,
                        const LoadedAnswers& answers);
 
 // An answer holds a FLOAT, an INTERVAL and the like as text. Gives its `columns` those types again.
-// `computed_columns` are those of its report, and are ignored if their count differs.
-void RestoreComputedTypes(RowSet& columns, const RowSet& computed_columns);
+// `computed_columns` are those of its report, and if their count differs, it only returns false.
+bool RestoreComputedTypes(RowSet& columns, const RowSet& computed_columns);
 
 }  // namespace tercet::postgres
