@@ -11,7 +11,7 @@ Each earlier fix added a check. This one removes forms until the argument below 
 2. Each filter conjunct, call condition, label and join key depends on one hidden column. That column is used as it is, or by its calendar period, and is compared only with constants.
    An identifier is only a join key. A summed column is compared only by order or with 0, once per conjunct.
 3. Each call is a count, or a sum or average of one column times one moderate constant, under such conditions. There are at most 4 summed columns. None is a key, and none has two DOUBLE factors.
-   Only a declared identifier has a distinct count.
+   Only a declared identifier has a distinct count. Among more than 5 counts and summed flags, it is the only one, and no flag is summed.
 4. The customers are the identifiers of the hidden tables, and those in the `keys` of each joined private table. A subquery has none but the column that it matches, and what is matched with a customer is one.
 
 ## The argument
@@ -29,7 +29,7 @@ The claim is about a recipient that knows the query, its own and the public tabl
   If each condition that varies in the group has such a pair of cells with two customers each, every combination includes one of those, or weighs all rows alike.
 - **No counts cancel a flag.** Any combination of counts gives all rows of a cell one weight. It can reduce a sum or difference of few-valued columns to one customer only if that is constant in each cell but for this customer.
   The guard requires a cell in which several customers differ from each small constant, or else that no cell has a single one ([bug 862](bugs/bug_862_flag_beside_two_counts.md)).
-  Beside a distinct count, a customer's sum of a flag is one more of its counts ([bug 923](bugs/bug_923_overlapping_flags.md)).
+  Beside a distinct count, a customer's sum of a flag is one more of its counts ([bug 923](bugs/bug_923_overlapping_flags.md)). All signed sums of at most 5 are tested, and more are detail ([bug 960](bugs/bug_960_flags_among_many_counts.md)).
 - **The query cannot make the other rows' values known (2).** That needs a cell in which one row is admitted for one reason, such as its ID, and the others for their value. No conjunct reads two columns, none joins two ranges of a summed column, and a lookup cannot read it.
   Each test of a summed column, even in a count, divides that column's cells. A cell's values of it are therefore one interval; if that is a single point, they are all that constant of the query.
 - **A label is a value that two customers have (2).** It is a function of one column, so it cannot take one row's value by another column and be filled up by the others.

@@ -302,6 +302,19 @@ TEST(AggregateGuardTest, NoDistinctCountAmongManyCountsMarksACustomer) {
   CheckCases({"b"}, "owners = ['b']\n", {{kReleased, harmless + "59"}}, /*was_accepted=*/true);
 }
 
+TEST(AggregateGuardTest, SummedFlagsBesideADistinctCountAreDetailAmongMoreThanFiveTotals) {
+  const std::string totals = "count(*), count_if(currency = 1), sum(rest), sum(amount)";
+  const std::string five_totals = "SELECT count(DISTINCT customer), " + totals;
+  const std::string six_totals = five_totals + ", count_if(currency = 2) FROM loans";
+  const std::string minimum = ", count_if(currency = 2) FROM loans HAVING count(DISTINCT customer) >= 3";
+  CheckCases({"b"}, "owners = ['b']\n",
+             {{kReleased, five_totals + " FROM loans"},
+              {kDetail, six_totals},
+              {kDetail, five_totals + ", sum(rest) FILTER (currency = 1) FROM loans"},
+              {kReleased, "SELECT " + totals + minimum}});
+  CheckCases({"b"}, "owners = ['b']\n", {{kReleased, six_totals}}, /*was_accepted=*/true);
+}
+
 TEST(AggregateGuardTest, ASmallCellOfCountsIsHarmlessIfNoCombinationIsolatesIt) {
   CheckAtOneOwnerAndOnShares({
       // Only customer 7 passes both conditions.

@@ -214,8 +214,15 @@ Cells ListCells(const PlanPtr& plan, const SummedRows& rows, const ColumnSet& un
                       std::span(summands).subspan(first_index, first_indexes[++index] - first_index), cells);
   }
   cells.flags = ListFlagTotals(summands, cells.counts, rows, checker, analyzer);
-  if (cells.counts.size() + cells.flags.sums.size() < 2) cells.distinct_keys.clear();
-  cells.has_many_counts = !cells.distinct_keys.empty() && cells.counts.size() > kMaxCountsWithDistinct;
+  const size_t weight_count = cells.counts.size() + cells.flags.sums.size();
+  if (weight_count < 2) cells.distinct_keys.clear();
+  cells.has_many_counts = !cells.distinct_keys.empty() && weight_count > kMaxCountsWithDistinct;
+  if (cells.has_many_counts && !cells.flags.sums.empty()) {
+    throw DetailError(fmt::format(
+        "it has a distinct count among more than {} counts and sums of columns with at most {} values, where "
+        "an average has one of each; use count_if instead of the sum of a flag, or omit the distinct count",
+        kMaxCountsWithDistinct, kFewValuesBound));
+  }
   if (cells.has_many_counts && std::ranges::count(cells.counts, true, &AggregateCall::is_distinct) > 1) {
     throw DetailError(
         fmt::format("it has several distinct counts among more than {} counts, where an average has one",

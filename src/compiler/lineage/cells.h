@@ -25,7 +25,8 @@ struct Cells {
   // The distinct counts and row counts that the calls show, and the keys of distinct_counts.h among them.
   std::vector<AggregateCall> counts;
   std::vector<ExpressionPtr> distinct_keys;
-  // Whether those counts are too many to test each of their sums and differences. One of them is distinct.
+  // Whether those counts are too many to test each of their sums and differences. One of them is distinct,
+  // and `flags` is empty.
   bool has_many_counts = false;
   FlagTotals flags;  // among `predicates` unless they have predicates of their own
 };

@@ -1,7 +1,6 @@
 #include "compiler/lineage/distinct_counts.h"
 
-#include <optional>
-#include <span>
+#include <algorithm>
 
 #include "compiler/lineage/cell_counter.h"
 #include "compiler/lineage/divisions.h"
@@ -80,52 +79,20 @@ class EntityRows {
   ColumnId& next_id_;
 };
 
-// The sums and differences of `row_count`, one of `key_weights` and one of `flag_weights`.
-std::vector<Division> ListTriples(const Summand& row_count, const std::vector<Summand>& key_weights,
-                                  std::span<const Summand> flag_weights) {
-  std::vector<Division> triples;
-  for (const Summand& key_weight : key_weights) {
-    for (const Summand& flag_weight : flag_weights) {
-      std::ranges::copy_if(ListDivisions({row_count, key_weight, flag_weight}), std::back_inserter(triples),
-                           [](const Division& division) { return division.value_count == 3; });
-    }
-  }
-  return triples;
-}
-
-// The sums and differences of `counts` and `flag_sums` that include a distinct count of the key, and one of
-// `flag_sums` if there are any. Of more than kMaxCountsWithDistinct, those of two, with and without the
-// count of all rows.
-std::vector<Division> ListSignedSums(EntityRows& entity_rows, const std::vector<AggregateCall>& counts,
-                                     const std::vector<AggregateCall>& flag_sums) {
+// All sums and differences of the counts and summed flags of `cells` that include a distinct count of the
+// key. ListCells admits at most kMaxCountsWithDistinct of those, unless `cells.has_many_counts`.
+std::vector<Division> ListSignedSums(EntityRows& entity_rows, const Cells& cells) {
   std::vector<Summand> weights;
-  std::vector<Summand> key_weights;
-  std::optional<Summand> row_count;
   ColumnSet key_weight_columns;
-  ColumnSet flag_columns;
-  for (const AggregateCall& count : counts) {
+  for (const AggregateCall& count : cells.counts) {
     weights.push_back({.value = entity_rows.AddCount(count)});
-    if (entity_rows.CountsKey(count)) {
-      key_weights.push_back(weights.back());
-      key_weight_columns.merge(GetColumns(weights.back().value));
-    } else if (!row_count && !count.is_distinct && (!count.filter || IsConstant(count.filter, 1))) {
-      row_count = weights.back();
-    }
+    if (entity_rows.CountsKey(count)) key_weight_columns.merge(GetColumns(weights.back().value));
   }
-  for (const AggregateCall& sum : flag_sums) {
-    weights.push_back({.value = entity_rows.AddSum(sum)});
-    flag_columns.insert(weights.back().value->column);
-  }
+  for (const AggregateCall& sum : cells.flags.sums) weights.push_back({.value = entity_rows.AddSum(sum)});
   std::vector<Division> divisions = ListDivisions(weights, kMaxCountsWithDistinct);
   std::erase_if(divisions, [&](const Division& division) {
-    const ColumnSet columns = GetColumns(division.amount);
-    return division.value_count == 1 || !Intersects(columns, key_weight_columns) ||
-           (!flag_sums.empty() && !Intersects(columns, flag_columns));
+    return division.value_count == 1 || !Intersects(GetColumns(division.amount), key_weight_columns);
   });
-  if (row_count && weights.size() > kMaxCountsWithDistinct) {
-    std::ranges::copy(ListTriples(*row_count, key_weights, std::span(weights).subspan(counts.size())),
-                      std::back_inserter(divisions));
-  }
   return divisions;
 }
 
@@ -171,13 +138,10 @@ PlanPtr JoinEntityCounts(const PlanPtr& plan, const std::vector<ExpressionPtr>& 
   sources.reserve(rows.sources.size());
   for (const HiddenSource& source : rows.sources)
     sources.push_back(entity_rows.AddSource(source, rows.plan, analyzer));
-  std::vector<Division> sums;
-  if (!cells.has_many_counts) sums = ListSignedSums(entity_rows, cells.counts, {});
-  if (!cells.flags.sums.empty())
-    std::ranges::copy(ListSignedSums(entity_rows, cells.counts, cells.flags.sums), std::back_inserter(sums));
-  CellCounter counter = cells.has_many_counts
-                            ? TestRepeatedRows(entity_rows, sources, cells, rows.plan, analyzer, violations)
-                            : entity_rows.CountEntities(rows.plan, analyzer);
+  if (cells.has_many_counts)
+    return TestRepeatedRows(entity_rows, sources, cells, rows.plan, analyzer, violations).JoinByGroups(plan);
+  const std::vector<Division> sums = ListSignedSums(entity_rows, cells);
+  CellCounter counter = entity_rows.CountEntities(rows.plan, analyzer);
   for (const Division& sum : sums)
     violations.push_back(TestSignedSum(sum, entity_rows.GetKey(), sources, counter));
   return counter.JoinByGroups(plan);

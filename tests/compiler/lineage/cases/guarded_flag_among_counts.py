@@ -1,8 +1,20 @@
-"""A summed flag beside a distinct count is guarded among many other counts."""
+"""A summed flag beside a distinct count is guarded among few other counts, and is detail among many."""
 
 from guarded_declared_keys import check_withheld
-from loan_federation import start_federation
-from support import Federation
+from loan_federation import approve_file, start_federation
+from support import Federation, check_condition, check_rows, is_refusal
+
+
+def check_detail(federation: Federation, sql: str, expected_row: list[int]) -> None:
+    """`sql` is refused under default terms, and has `expected_row` under --allow-detail."""
+    query_file = federation.write_query(sql)
+    with federation.use_default_terms():
+        result = federation.run_command("approve", query_file, organization="b")
+    check_condition(is_refusal(result, "--allow-detail"), f"a refused approval of `{sql}`", result)
+    result = federation.run_query(query_file)
+    check_condition(is_refusal(result, "not approved"), f"a refused run of `{sql}`", result)
+    check_condition(approve_file(federation, query_file, "--allow-detail"), "the approvals", sql)
+    check_rows(federation.run_query(query_file), [[str(value) for value in expected_row]])
 
 
 def start_repeat_loans(federation: Federation) -> None:
@@ -31,7 +43,8 @@ def case_flag_beside_five_counts(federation: Federation) -> None:
     )
     check_withheld(federation, sql.format("sum(is_repeat)", ""))
     check_withheld(federation, sql.format("count_if(is_repeat = 1)", ""))
-    check_withheld(federation, sql.format("sum(is_repeat)", ", count_if(product = 'card')"))
+    six_totals = sql.format("sum(is_repeat)", ", count_if(product = 'card')")
+    check_detail(federation, six_totals, [1598, 800, 799, 534, 530, 806])
 
 
 def case_two_flag_totals_beside_four_counts(federation: Federation) -> None:
@@ -42,4 +55,5 @@ def case_two_flag_totals_beside_four_counts(federation: Federation) -> None:
         "sum(is_repeat) FILTER (product = 'auto'){} FROM loans"
     )
     check_withheld(federation, sql.format(""))
-    check_withheld(federation, sql.format(", count_if(stage = 2), count_if(stage = 3)"))
+    six_totals = sql.format(", count_if(stage = 2), count_if(stage = 3)")
+    check_detail(federation, six_totals, [1598, 800, 403, 396, 534, 530])

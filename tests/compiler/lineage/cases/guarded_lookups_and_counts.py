@@ -2,7 +2,7 @@
 
 from guarded_cells import get_amount, start_loans
 from loan_federation import approve_file, check_hidden, run_sql, start_federation
-from support import Federation, check_condition
+from support import Federation, check_condition, check_success
 
 CUSTOMER_TOTAL = 2 * (get_amount(154) + get_amount(155))
 
@@ -147,11 +147,17 @@ def case_tolerance_hides_difference_of_widest_types(federation: Federation) -> N
 
 
 def check_report_is_released(federation: Federation, control: str, output: str) -> None:
-    """Checks two select lists on loans whose columns n0 to n4 are each NULL in about 10% of the rows."""
+    """Checks two select lists on loans whose columns n0 to n4 are each NULL in about 10% of the rows.
+
+    Those have at most 256 values at each bank. m0 to m2 are NULL in the same rows, and have more values.
+    """
     columns = {
         f"n{index}": ("INTEGER", f"if(hash(id, {index}) % 10 = 0, NULL, 1 + hash(id, {index}, 1) % 1000)")
         for index in range(5)
     }
+    for index in range(3):
+        value = f"if(hash(id, {index}) % 10 = 0, NULL, 1 + hash(id, {index}, 1) % 1000000)"
+        columns[f"m{index}"] = ("INTEGER", value)
     start_loans(federation, {**columns, "kind": ("VARCHAR NOT NULL", "'k' || id % 5")})
     for select_list in (control, output):
         rows = run_sql(federation, f"SELECT {select_list} FROM loans GROUP BY ALL")
@@ -174,9 +180,16 @@ def case_five_counts_are_an_aggregate(federation: Federation) -> None:
 
 
 def case_distinct_count_among_five_counts(federation: Federation) -> None:
-    """So is a distinct count beside four other counts and averages."""
-    counts = "bank, count(*), avg(n0), avg(n1), avg(n2)"
-    check_report_is_released(federation, counts, f"{counts}, count(DISTINCT borrower)")
+    """So is a distinct count beside four other counts and averages, unless their flags exceed the limit."""
+    sql = "bank, count(*), {}, count(DISTINCT borrower)"
+    check_report_is_released(
+        federation, sql.format("avg(m0), avg(m1), avg(m2)"), sql.format("avg(n0), avg(m1)")
+    )
+    flag_sql = f"SELECT {sql.format('avg(n0), avg(n1), avg(n2)')} FROM loans GROUP BY ALL"
+    query_file = federation.write_query(flag_sql)
+    check_condition(not approve_file(federation, query_file), "a refusal under default terms", flag_sql)
+    check_condition(approve_file(federation, query_file, "--allow-detail"), "the approvals", flag_sql)
+    check_success(federation.run_query(query_file), "the run under --allow-detail")
 
 
 def case_distinct_count_among_six_counts(federation: Federation) -> None:
