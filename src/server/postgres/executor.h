@@ -8,6 +8,7 @@
 #include "common/sql_type.h"
 #include "server/answers/packed_rows.h"
 #include "server/api/bound_statement.h"
+#include "server/postgres/parameter_casts.h"
 #include "server/postgres/parameter_types.h"
 #include "server/postgres/types.h"
 
@@ -37,10 +38,10 @@ class Executor {
     return types;
   }
   // As in parameter_casts.h.
-  virtual std::vector<std::string> AddWideningCasts(const std::string& /*sql*/,
-                                                    const std::vector<TypeOid>& /*declared_types*/,
-                                                    const std::vector<std::string>& literals) {
-    return literals;
+  virtual WidenedStatement AddWideningCasts(const std::string& /*sql*/,
+                                            const std::vector<TypeOid>& /*declared_types*/,
+                                            const std::vector<std::string>& literals) {
+    return {literals};
   }
   // Changes with the definitions and the columns of the tables that `sql` uses. Here `sql` has its
   // parameters.

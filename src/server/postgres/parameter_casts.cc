@@ -90,10 +90,9 @@ void CheckRounding(PublicDatabase& database, const std::string& sql,
             "cast that operand to DOUBLE, TIMESTAMP or a DECIMAL with more decimal digits",
             *index + 1));
   }
-  CheckNarrowingCasts(database, sql, literals);
 }
 
-// The literals, or the message of CheckRounding.
+// The members of a WidenedStatement, or the message of a PostgresError.
 json AddRequestedCasts(const json& request) {
   PublicDatabase database = CreateBindingDatabase(request.at("tables"));
   const auto literals = request.at("literals").get<std::vector<std::string>>();
@@ -109,25 +108,28 @@ json AddRequestedCasts(const json& request) {
     search.TryCasts(casts);
   }
   try {
-    CheckRounding(database, request.at("sql"), search.GetLiterals());
+    // Owners approve the text of any other statement.
+    const bool reads_answer_tables = request.at("tables").contains("columns");
+    const std::string sql =
+        WidenNarrowingCasts(database, request.at("sql"), search.GetLiterals(), reads_answer_tables);
+    CheckRounding(database, sql, search.GetLiterals());
+    return {{"literals", search.GetLiterals()}, {"sql", request.at("sql") == sql ? "" : sql}};
   } catch (const PostgresError& error) {
     return error.what();
   }
-  return search.GetLiterals();
 }
 
 }  // namespace
 
 const IsolatedFunction kAddWideningCasts{"add_widening_casts", AddRequestedCasts};
 
-std::vector<std::string> AddWideningCasts(const BindingInput& input,
-                                          const std::vector<TypeOid>& declared_types,
-                                          const std::vector<std::string>& literals) {
+WidenedStatement AddWideningCasts(const BindingInput& input, const std::vector<TypeOid>& declared_types,
+                                  const std::vector<std::string>& literals) {
   std::vector<std::vector<std::string>> cast_types;
   std::ranges::transform(declared_types, literals, std::back_inserter(cast_types), ListCastTypes);
   if (std::ranges::all_of(cast_types, std::ranges::empty) &&
       std::ranges::none_of(literals, CountLiteralFractionDigits))
-    return literals;
+    return {literals};
   json response;
   try {
     response = CallIsolated(
@@ -142,7 +144,7 @@ std::vector<std::string> AddWideningCasts(const BindingInput& input,
   }
   if (response.is_string())
     throw PostgresError(sqlstate::kIndeterminateDatatype, response.get<std::string>());
-  return response;
+  return {response.at("literals"), response.at("sql")};
 }
 
 }  // namespace tercet::postgres

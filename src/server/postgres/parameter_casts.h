@@ -12,11 +12,15 @@ namespace tercet::postgres {
 
 extern const IsolatedFunction kAddWideningCasts;
 
+struct WidenedStatement {
+  std::vector<std::string> literals;
+  std::string sql;  // of WidenNarrowingCasts, with its parameters; empty if it is unchanged
+};
+
 // `literals`, the values of the parameters of `input`, each with a cast if that widens an operation and
 // changes nothing else. Binds `input` in a child process. Throws EnvironmentError, or PostgresError if the
 // statement would round a parameter or the child exceeds a limit.
-std::vector<std::string> AddWideningCasts(const BindingInput& input,
-                                          const std::vector<TypeOid>& declared_types,
-                                          const std::vector<std::string>& literals);
+WidenedStatement AddWideningCasts(const BindingInput& input, const std::vector<TypeOid>& declared_types,
+                                  const std::vector<std::string>& literals);
 
 }  // namespace tercet::postgres

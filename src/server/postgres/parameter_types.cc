@@ -201,25 +201,38 @@ void CheckDefaultScaleLiterals(const std::string& sql) {
   }
 }
 
-void CheckNarrowingCasts(PublicDatabase& database, const std::string& sql,
-                         const std::vector<std::string>& literals) {
-  const auto check_type = [&](const std::set<std::string>& type_names, bool (*is_rounded)(std::string_view),
-                              std::string_view description, std::string_view replacement) {
-    const auto is_type_name = [&](const SqlToken& token) {
-      return type_names.contains(ConvertToLowerCase(token.GetValue()));
-    };
-    if (std::ranges::none_of(TokenizeSql(sql), is_type_name)) return;
-    if (const std::optional<size_t> index = FindParameterUnderCast(
-            database, literals, std::bind_front(BindParameters, sql), is_rounded, type_names)) {
-      throw PostgresError(
+std::string WidenNarrowingCasts(PublicDatabase& database, std::string sql,
+                                const std::vector<std::string>& literals, bool permits_widening) {
+  const LiteralBinder bind_literals = [&](const auto& values) { return BindParameters(sql, values); };
+  using Predicate = std::function<bool(std::string_view)>;
+  const auto check_type = [&](const std::set<std::string>& type_names, const Predicate& is_rounded,
+                              const Predicate& is_rounded_factor, std::string_view description,
+                              std::string_view replacement) {
+    const auto make_error = [&](size_t index) {
+      return PostgresError(
           sqlstate::kIndeterminateDatatype,
           fmt::format("a value computed from parameter ${} would be rounded by a cast to {}; cast it to {}",
-                      *index + 1, description, replacement));
+                      index + 1, description, replacement));
+    };
+    if (ListUnsizedTypeNames(sql, type_names).empty()) return;
+    if (const auto index = FindParameterUnderCast(database, literals, bind_literals, is_rounded, type_names))
+      throw make_error(*index);
+    while (const auto cast =
+               FindCastOfProduct(database, literals, bind_literals, is_rounded_factor, type_names)) {
+      if (!permits_widening || cast->exact_type.empty()) throw make_error(cast->parameter_index);
+      const std::string_view name = ListUnsizedTypeNames(sql, type_names).at(cast->type_name_index).text;
+      sql.replace(name.data() - sql.data(), name.size(), " " + cast->exact_type);
+      // An output no longer equals its GROUP BY expression, for example.
+      if (!json::parse(database.SerializePlan(bind_literals(literals)), nullptr, /*allow_exceptions=*/false)
+               .contains("plans"))
+        throw make_error(cast->parameter_index);
     }
   };
-  check_type(kNumericNames, ExceedsDefaultScale, "NUMERIC, which has 3 decimal digits in DuckDB",
-             "DECIMAL(18,6) or FLOAT8");
-  check_type(kFloatNames, ExceedsFloatPrecision, "FLOAT, which has 32 bits in DuckDB", "FLOAT8 or REAL");
+  check_type(kNumericNames, ExceedsDefaultScale, CountLiteralFractionDigits,
+             "NUMERIC, which has 3 decimal digits in DuckDB", "DECIMAL(18,6) or FLOAT8");
+  check_type(kFloatNames, ExceedsFloatPrecision, ExceedsFloatPrecision, "FLOAT, which has 32 bits in DuckDB",
+             "FLOAT8 or REAL");
+  return sql;
 }
 
 TypeOid SelectTransferType(const ParameterType& type) {

@@ -375,10 +375,11 @@ Session::Portal Session::ReadParameterLiterals(FieldReader& reader, PreparedStat
 BoundStatement Session::BindLiterals(const PreparedStatement& statement,
                                      const std::vector<std::string>& literals) {
   BoundStatement bound{BindParameters(statement.sql, literals)};
-  const std::vector<std::string> cast_literals =
+  const WidenedStatement widened =
       executor_.AddWideningCasts(statement.sql, statement.declared_types, literals);
-  if (cast_literals != literals)
-    bound.uncast_sql = std::exchange(bound.sql, BindParameters(statement.sql, cast_literals));
+  if (!widened.sql.empty()) return {BindParameters(widened.sql, widened.literals)};
+  if (widened.literals != literals)
+    bound.uncast_sql = std::exchange(bound.sql, BindParameters(statement.sql, widened.literals));
   return bound;
 }
 

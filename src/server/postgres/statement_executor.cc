@@ -86,9 +86,9 @@ std::vector<ParameterType> StatementExecutor::InferParameterTypes(
       may_match ? batch_runner_.ListApprovedTemplates() : std::vector<std::string>());
 }
 
-std::vector<std::string> StatementExecutor::AddWideningCasts(const std::string& sql,
-                                                             const std::vector<TypeOid>& declared_types,
-                                                             const std::vector<std::string>& literals) {
+WidenedStatement StatementExecutor::AddWideningCasts(const std::string& sql,
+                                                     const std::vector<TypeOid>& declared_types,
+                                                     const std::vector<std::string>& literals) {
   if (literals.empty()) return {};
   return postgres::AddWideningCasts(PrepareBinding(ExpandQuery(sql)), declared_types, literals);
 }

@@ -30,9 +30,8 @@ class StatementExecutor : public Executor {
   std::vector<SqlType> FindColumnTypes(const std::string& sql) override;
   std::vector<ParameterType> InferParameterTypes(const std::string& sql,
                                                  const std::vector<TypeOid>& declared_types) override;
-  std::vector<std::string> AddWideningCasts(const std::string& sql,
-                                            const std::vector<TypeOid>& declared_types,
-                                            const std::vector<std::string>& literals) override;
+  WidenedStatement AddWideningCasts(const std::string& sql, const std::vector<TypeOid>& declared_types,
+                                    const std::vector<std::string>& literals) override;
   std::string ComputeSchemaHash(const std::string& sql) override;
   bool TakeCancelRequest() override { return client_.TakeCancelRequest(); }
   StatementResult ExecuteStatement(const BoundStatement& unexpanded) override;

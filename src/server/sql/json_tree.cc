@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/ascii.h"
-#include "server/sql/sql_tokens.h"
 
 namespace tercet {
 
@@ -51,8 +50,9 @@ bool IsExplicitCast(const json& cast, const std::string& sql) {
   return text.starts_with("::") || text == "cast" || text == "try_cast";
 }
 
-std::string FindUnsizedTypeName(const json& cast, const std::string& sql) {
-  const std::string text = sql.substr(std::min(cast.value("query_location", sql.size()), sql.size()));
+SqlToken FindUnsizedTypeName(const json& cast, const std::string& sql) {
+  const auto text =
+      std::string_view(sql).substr(std::min(cast.value("query_location", sql.size()), sql.size()));
   std::vector<SqlToken> tokens = TokenizeSql(text);
   const size_t token_count = tokens.size();
   tokens.resize(token_count + 4);
@@ -64,9 +64,7 @@ std::string FindUnsizedTypeName(const json& cast, const std::string& sql) {
     }
     ++index;
   }
-  return index >= token_count || tokens[index + 1].Matches("(")
-             ? ""
-             : ConvertToLowerCase(tokens[index].GetValue());
+  return index >= token_count || tokens[index + 1].Matches("(") ? SqlToken() : tokens[index];
 }
 
 }  // namespace tercet

@@ -5,13 +5,15 @@
 #include <string>
 #include <vector>
 
+#include "server/sql/sql_tokens.h"
+
 namespace tercet {
 
 // The objects in the syntax tree or plan `tree` whose `key` is `value`.
 std::vector<const nlohmann::json*> ListNodes(const nlohmann::json& tree, const char* key, const char* value);
 // Whether `sql` has written `cast`, a node of its plan.
 bool IsExplicitCast(const nlohmann::json& cast, const std::string& sql);
-// The lower-case name of the type that `sql` has written in the explicit `cast`. Empty if it has a precision.
-std::string FindUnsizedTypeName(const nlohmann::json& cast, const std::string& sql);
+// The token of `sql` that names the type of the explicit `cast`. Empty if that type has a precision.
+SqlToken FindUnsizedTypeName(const nlohmann::json& cast, const std::string& sql);
 
 }  // namespace tercet

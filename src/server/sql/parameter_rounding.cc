@@ -1,5 +1,7 @@
 #include "server/sql/parameter_rounding.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <charconv>
 #include <map>
@@ -7,8 +9,8 @@
 #include <set>
 #include <span>
 
+#include "common/ascii.h"
 #include "server/sql/json_tree.h"
-#include "server/sql/sql_tokens.h"
 #include "server/sql/template_parser.h"
 
 namespace tercet {
@@ -18,6 +20,16 @@ using nlohmann::json;
 using Constants = std::set<const json*>;
 
 constexpr const char* kDigits = "0123456789";
+// Of a NUMERIC without a precision.
+constexpr int kDefaultIntegerDigits = 15;
+constexpr int kDefaultScale = 3;
+constexpr int kMaxPrecision = 38;
+
+struct CheckedCasts {
+  // The explicit casts to these types without a precision, or the implicit casts if it is empty.
+  std::set<std::string> type_names;
+  bool includes_products = false;  // as in FindCastOfProduct
+};
 
 const json& GetType(const json& expression) {
   static const json kBoolean = {{"id", "BOOLEAN"}};  // predicates state no type
@@ -59,18 +71,34 @@ size_t CountKeptDigits(const json& source, const json& target) {
   return count;
 }
 
+// The scale of a factor, also if it is cast to DOUBLE.
+size_t GetFactorScale(const json& factor) {
+  const bool is_converted =
+      factor.at("expression_class") == "BOUND_CAST" && GetType(factor).at("id") == "DOUBLE";
+  return FindScale(GetType(is_converted ? factor.at("child") : factor)).value_or(0);
+}
+
+bool RoundsWithinDefaultScale(const json& expression) {
+  if (expression.value("name", json()) != "round") return false;
+  const json digit_count = expression.value(json::json_pointer("/children/1/value/value"), json());
+  return expression.at("children").size() == 1 || (digit_count.is_number() && digit_count <= kDefaultScale);
+}
+
 // Follows the fraction digits of some constants through a bound plan.
 class FractionTracer {
  public:
   // Each of `constants`, nodes of `plan`, has `digit_count` fraction digits. `sql` is the text of `plan`.
-  // Checks the implicit casts if `type_names` is empty, and otherwise the explicit ones to those types.
-  FractionTracer(const json& plan, const std::string& sql, const std::set<std::string>& type_names,
+  FractionTracer(const json& plan, const std::string& sql, const CheckedCasts& checked_casts,
                  Constants constants, size_t digit_count)
-      : sql_(sql), type_names_(type_names), constants_(std::move(constants)), digit_count_(digit_count) {
+      : sql_(sql),
+        checked_casts_(checked_casts),
+        constants_(std::move(constants)),
+        digit_count_(digit_count) {
     TraceOperator(plan.at("plans").at(0));
   }
 
-  bool HasRounding() const { return has_rounding_; }
+  // A node of the plan, or null.
+  const json* GetRoundingCast() const { return rounding_cast_; }
 
  private:
   // The bound of TraceExpression for each output of an operator; std::nullopt if its layout is unknown.
@@ -145,30 +173,35 @@ class FractionTracer {
     size_t count = 0;
     size_t product_count = 0;
     bool reads_data = false;
+    if (checked_casts_.includes_products && RoundsWithinDefaultScale(expression))
+      rounded_arguments_.insert(&expression.at("children").at(0));
     for (const json& member : expression) {
       for (const json* operand : ListOuterExpressions(member)) {
         const size_t operand_count = TraceExpression(*operand);
         count = std::max(count, operand_count);
-        reads_data |= !type_names_.empty() && operand_count == 0 &&
+        reads_data |= !checked_casts_.type_names.empty() && operand_count == 0 &&
                       !ListNodes(*operand, "expression_class", "BOUND_REF").empty();
-        product_count += operand_count > 0 ? operand_count : FindScale(GetType(*operand)).value_or(0);
+        const size_t scale = checked_casts_.includes_products ? GetFactorScale(*operand)
+                                                              : FindScale(GetType(*operand)).value_or(0);
+        product_count += operand_count > 0 ? operand_count : scale;
       }
     }
     const json name = expression.value("name", json());
-    // The digits of a product with data are the data's, which an explicit cast may round.
-    if (count > 0 && (name == "*" || name == "multiply")) count = reads_data ? 0 : product_count;
+    if (count > 0 && (name == "*" || name == "multiply"))
+      count = reads_data && !checked_casts_.includes_products ? 0 : product_count;
     const size_t scale = FindScale(type).value_or(SIZE_MAX);
     if (kind != "BOUND_CAST") return PassesFraction(expression) ? std::min(count, scale) : 0;
-    has_rounding_ |= count > 0 && IsCheckedRounding(expression, count);
+    if (count > 0 && IsCheckedRounding(expression, count)) rounding_cast_ = &expression;
     return std::min(count, scale);
   }
 
   // The operand of `cast` has `digit_count` fraction digits.
   bool IsCheckedRounding(const json& cast, size_t digit_count) const {
     const bool drops_digits = digit_count > CountKeptDigits(GetType(cast.at("child")), GetType(cast));
-    if (type_names_.empty()) return drops_digits && !IsExplicitCast(cast, sql_);
+    if (checked_casts_.type_names.empty()) return drops_digits && !IsExplicitCast(cast, sql_);
     return (drops_digits || GetType(cast).at("id") == "FLOAT") && IsExplicitCast(cast, sql_) &&
-           type_names_.contains(FindUnsizedTypeName(cast, sql_));
+           !rounded_arguments_.contains(&cast) &&
+           checked_casts_.type_names.contains(ConvertToLowerCase(FindUnsizedTypeName(cast, sql_).GetValue()));
   }
 
   static bool HoldsExactFraction(const json& type) {
@@ -200,7 +233,7 @@ class FractionTracer {
   }
 
   const std::string& sql_;
-  const std::set<std::string>& type_names_;
+  const CheckedCasts& checked_casts_;
   const Constants constants_;
   const size_t digit_count_;
   ColumnCounts input_counts_;                // of the input that the current expression reads
@@ -208,7 +241,8 @@ class FractionTracer {
   // By type. Without input_counts_, a reference counts as any value of its type that an earlier operator
   // computes.
   std::map<json, size_t> column_digit_counts_;
-  bool has_rounding_ = false;
+  std::set<const json*> rounded_arguments_;  // of RoundsWithinDefaultScale
+  const json* rounding_cast_ = nullptr;
 };
 
 // `literal`, which has a fraction, with another value of the same type.
@@ -243,11 +277,11 @@ std::string ExpandDateCalls(const std::string& sql) {
 class RoundingSearch {
  public:
   RoundingSearch(PublicDatabase& database, const std::vector<std::string>& literals,
-                 const LiteralBinder& bind_literals, const std::set<std::string>& type_names)
+                 const LiteralBinder& bind_literals, const CheckedCasts& checked_casts)
       : database_(database),
         literals_(literals),
         bind_literals_(bind_literals),
-        type_names_(type_names),
+        checked_casts_(checked_casts),
         sql_(NormalizeSql(bind_literals(literals))),
         plan_(BindText(sql_)) {
     std::string expanded_sql = ExpandDateCalls(sql_);
@@ -259,16 +293,34 @@ class RoundingSearch {
   }
 
   // Bisects `indexes`, the parameters with `digit_count` fraction digits.
-  std::optional<size_t> FindRoundedIndex(std::span<const size_t> indexes, size_t digit_count) const {
-    if (!plan_.contains("plans") ||
-        !FractionTracer(plan_, sql_, type_names_, ListConstants(indexes), digit_count).HasRounding())
-      return std::nullopt;
-    if (indexes.size() == 1) return indexes.front();
-    const std::optional<size_t> index = FindRoundedIndex(indexes.first(indexes.size() / 2), digit_count);
-    return index ? index : FindRoundedIndex(indexes.subspan(indexes.size() / 2), digit_count);
+  std::optional<RoundingCast> FindCast(std::span<const size_t> indexes, size_t digit_count) const {
+    if (!plan_.contains("plans")) return std::nullopt;
+    const json* cast =
+        FractionTracer(plan_, sql_, checked_casts_, ListConstants(indexes), digit_count).GetRoundingCast();
+    if (cast == nullptr) return std::nullopt;
+    if (indexes.size() == 1) return DescribeCast(*cast, indexes.front());
+    const std::optional<RoundingCast> result = FindCast(indexes.first(indexes.size() / 2), digit_count);
+    return result ? result : FindCast(indexes.subspan(indexes.size() / 2), digit_count);
   }
 
  private:
+  RoundingCast DescribeCast(const json& cast, size_t parameter_index) const {
+    RoundingCast result{parameter_index};
+    const json& operand_type = GetType(cast.at("child"));
+    if (!checked_casts_.includes_products || operand_type.at("id") != "DECIMAL" ||
+        GetType(cast).at("id") != "DECIMAL")
+      return result;
+    const char* type_name = FindUnsizedTypeName(cast, sql_).text.data();
+    result.type_name_index =
+        std::ranges::count_if(ListUnsizedTypeNames(sql_, checked_casts_.type_names),
+                              [&](const SqlToken& token) { return token.text.data() < type_name; });
+    const int scale = operand_type.at("type_info").value("scale", 0);
+    const int precision =
+        std::max(operand_type.at("type_info").value("width", 0), kDefaultIntegerDigits + scale);
+    result.exact_type = fmt::format("DECIMAL({},{})", std::min(precision, kMaxPrecision), scale);
+    return result;
+  }
+
   json BindText(const std::string& sql) const {
     return json::parse(database_.SerializePlan(sql), nullptr, /*allow_exceptions=*/false);
   }
@@ -296,10 +348,27 @@ class RoundingSearch {
   PublicDatabase& database_;
   const std::vector<std::string>& literals_;
   const LiteralBinder& bind_literals_;
-  const std::set<std::string>& type_names_;
+  const CheckedCasts& checked_casts_;
   std::string sql_;  // normalized, since DuckDB's locations ignore the width of a Unicode space
   json plan_;
 };
+
+std::optional<RoundingCast> FindRoundingCast(
+    PublicDatabase& database, const std::vector<std::string>& literals, const LiteralBinder& bind_literals,
+    const std::function<bool(std::string_view literal)>& is_candidate, const CheckedCasts& checked_casts) {
+  std::map<size_t, std::vector<size_t>> indexes_by_digit_count;
+  for (size_t index = 0; index < literals.size(); ++index) {
+    if (const size_t count = CountLiteralFractionDigits(literals[index]);
+        count > 0 && is_candidate(literals[index]))
+      indexes_by_digit_count[count].push_back(index);
+  }
+  if (indexes_by_digit_count.empty()) return std::nullopt;
+  const RoundingSearch search(database, literals, bind_literals, checked_casts);
+  for (const auto& [digit_count, indexes] : indexes_by_digit_count) {
+    if (std::optional<RoundingCast> cast = search.FindCast(indexes, digit_count)) return cast;
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -337,18 +406,28 @@ std::optional<size_t> FindParameterUnderCast(
     PublicDatabase& database, const std::vector<std::string>& literals, const LiteralBinder& bind_literals,
     const std::function<bool(std::string_view literal)>& is_candidate,
     const std::set<std::string>& type_names) {
-  std::map<size_t, std::vector<size_t>> indexes_by_digit_count;
-  for (size_t index = 0; index < literals.size(); ++index) {
-    if (const size_t count = CountLiteralFractionDigits(literals[index]);
-        count > 0 && is_candidate(literals[index]))
-      indexes_by_digit_count[count].push_back(index);
+  const auto cast = FindRoundingCast(database, literals, bind_literals, is_candidate, {type_names});
+  return cast ? std::optional(cast->parameter_index) : std::nullopt;
+}
+
+std::vector<SqlToken> ListUnsizedTypeNames(std::string_view sql, const std::set<std::string>& type_names) {
+  std::vector<SqlToken> tokens = TokenizeSql(sql);
+  tokens.emplace_back();
+  std::vector<SqlToken> names;
+  for (size_t index = 0; index + 1 < tokens.size(); ++index) {
+    if (tokens[index].kind != SqlToken::Kind::kString && !tokens[index + 1].Matches("(") &&
+        type_names.contains(ConvertToLowerCase(tokens[index].GetValue())))
+      names.push_back(tokens[index]);
   }
-  if (indexes_by_digit_count.empty()) return std::nullopt;
-  const RoundingSearch search(database, literals, bind_literals, type_names);
-  for (const auto& [digit_count, indexes] : indexes_by_digit_count) {
-    if (const std::optional<size_t> index = search.FindRoundedIndex(indexes, digit_count)) return index;
-  }
-  return std::nullopt;
+  return names;
+}
+
+std::optional<RoundingCast> FindCastOfProduct(
+    PublicDatabase& database, const std::vector<std::string>& literals, const LiteralBinder& bind_literals,
+    const std::function<bool(std::string_view literal)>& is_candidate,
+    const std::set<std::string>& type_names) {
+  return FindRoundingCast(database, literals, bind_literals, is_candidate,
+                          {type_names, /*includes_products=*/true});
 }
 
 }  // namespace tercet

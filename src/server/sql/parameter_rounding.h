@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "plan/public_database.h"
+#include "server/sql/sql_tokens.h"
 
 namespace tercet {
 
@@ -30,6 +31,22 @@ std::optional<size_t> FindRoundedParameter(PublicDatabase& database, const std::
 // value computed from which, an explicit cast to one of `type_names` without a precision can round. Without
 // `type_names`, the implicit casts count.
 std::optional<size_t> FindParameterUnderCast(
+    PublicDatabase& database, const std::vector<std::string>& literals, const LiteralBinder& bind_literals,
+    const std::function<bool(std::string_view literal)>& is_candidate,
+    const std::set<std::string>& type_names);
+
+// The tokens of `sql` that are one of the lower-case `type_names`, and that no precision follows.
+std::vector<SqlToken> ListUnsizedTypeNames(std::string_view sql, const std::set<std::string>& type_names);
+
+struct RoundingCast {
+  size_t parameter_index = 0;
+  size_t type_name_index = 0;  // in ListUnsizedTypeNames
+  std::string exact_type;      // a DECIMAL that holds its operand and its type; empty if there is none
+};
+
+// Like FindParameterUnderCast, but a product with a column has the digits of both factors, unless the cast is
+// the argument of a `round` to at most 3 digits.
+std::optional<RoundingCast> FindCastOfProduct(
     PublicDatabase& database, const std::vector<std::string>& literals, const LiteralBinder& bind_literals,
     const std::function<bool(std::string_view literal)>& is_candidate,
     const std::set<std::string>& type_names);

@@ -3,7 +3,7 @@
 from decimal import Decimal
 
 from changing_answer_tables import DATES, check_error, open_report
-from clients import check_sql, execute_sql
+from clients import approve_sql, check_sql, execute_sql, open_connection, start_trades
 from support import Federation, check_condition
 
 REPORT_SQL = "SELECT id, (id * 0.25)::DECIMAL(9,2) AS share FROM loans"
@@ -100,3 +100,38 @@ def case_cast_of_product_with_column(federation: Federation) -> None:
         outcome = execute_sql(connection, sql, [Decimal("0.12345")])
     is_correct = outcome == [(Decimal("0.0308625"),)] or str(outcome).startswith("error 42P18")
     check_condition(is_correct, "0.0308625 or the error 42P18", outcome)
+
+
+def case_exact_products_on_answer_table(federation: Federation) -> None:
+    """A product of DECIMALs keeps its digits under each form of the cast, and another one is refused."""
+    sql = "SELECT {} FROM answers.report WHERE id = 1"
+    with open_report(federation, REPORT_SQL) as connection:
+        connection.execute("CREATE MACRO loss(amount, rate) AS (amount * rate)::NUMERIC")
+        for expression, value, expected_text in (
+            ("(share * %s)::numeric", "0.25", "0.0625"),
+            ("(1.23456::numeric + CAST(%s * share AS decimal))", "0.12345", "1.2658625"),
+            ('((sum(share * %s)::"numeric") * 2)::numeric', "0.12345", "0.061725"),
+            ("round((share * %s)::numeric, 5)", "0.12345", "0.03086"),
+            ("loss(share, %s)", "0.12345", "0.0308625"),
+        ):
+            check_sql(connection, sql.format(expression), [Decimal(value)], [(Decimal(expected_text),)])
+        for expression, value in (("(share * %s)::numeric", 0.25), ("(share * %s)::float", Decimal("0.1"))):
+            check_error(execute_sql(connection, sql.format(expression), [value]), "42P18")
+
+
+def case_cast_of_product_in_submitted_query(federation: Federation) -> None:
+    """Owners approve the text, so a cast that may round a product is refused, and not widened."""
+    start_trades(federation)
+    with open_connection(federation) as connection:
+        for expression, value, expected_text in (
+            ("sum(amount * {})::numeric", "0.12345", None),
+            ("sum(amount * {})::numeric", "0.5", "16.875"),
+            ("round(sum(amount * {})::numeric, 2)", "0.12345", "4.17"),
+            ("sum(amount * {})::numeric(18,7)", "0.12345", "4.1664375"),
+        ):
+            sql = f"SELECT {expression} FROM t"
+            approve_sql(federation, sql.format(value))
+            if expected_text is None:
+                check_error(execute_sql(connection, sql.format("%s"), [Decimal(value)]), "42P18")
+            else:
+                check_sql(connection, sql.format("%s"), [Decimal(value)], [(Decimal(expected_text),)])
