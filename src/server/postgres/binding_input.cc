@@ -32,6 +32,17 @@ BindingInput MakeBindingInput(const std::vector<ReleasedReport>& reports, const 
   return {ReplaceTimeKeywords(sql), {{"columns", MakeAnswerSchema(reports)}}};
 }
 
+std::optional<BindingInput> ReplaceTypesShownAsText(BindingInput input) {
+  if (!input.tables.contains("columns")) return std::nullopt;
+  auto schema = input.tables.at("columns").get<AnswerSchema>();
+  const auto is_shown_as_text = [](const SqlType& type) { return type.kind == TypeKind::kOther; };
+  for (auto& [name, columns] : schema)
+    std::ranges::replace_if(columns.column_types, is_shown_as_text, kVarcharType);
+  if (input.tables.at("columns") == nlohmann::json(schema)) return std::nullopt;
+  input.tables.at("columns") = schema;
+  return input;
+}
+
 PublicDatabase CreateBindingDatabase(const nlohmann::json& tables) {
   if (tables.contains("policy"))
     return PublicDatabase(Catalog{ParsePolicyDocument(tables.at("policy").get<PolicyDocument>())});

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,8 @@ bool NamesFederationTable(const Federation& federation, const std::string& sql);
 BindingInput MakeBindingInput(const Federation& federation, const std::string& sql);
 // For a statement on the answer tables of `reports`.
 BindingInput MakeBindingInput(const std::vector<ReleasedReport>& reports, const std::string& sql);
+// `input` with the types that results show for its answer tables. std::nullopt if those are their types.
+std::optional<BindingInput> ReplaceTypesShownAsText(BindingInput input);
 PublicDatabase CreateBindingDatabase(const nlohmann::json& tables);
 
 }  // namespace tercet::postgres

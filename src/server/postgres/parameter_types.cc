@@ -131,7 +131,16 @@ std::vector<ParameterType> InferParameterTypes(const BindingInput& input,
   std::vector<ParameterType> types = std::ranges::any_of(declared_types, IsStringType)
                                          ? InferInChildProcess(input, declared_types, templates)
                                          : std::vector<ParameterType>(declared_types.size());
+  std::vector<ParameterType> shown_types(types.size());
+  const auto may_be_shown_as_text = [](const ParameterType& type) {
+    return !type.is_cast && (type.oid == kFloat4 || type.oid == kTimestamp);
+  };
+  if (std::ranges::any_of(types, may_be_shown_as_text)) {
+    if (const std::optional<BindingInput> shown_input = ReplaceTypesShownAsText(input))
+      shown_types = InferInChildProcess(*shown_input, declared_types, templates);
+  }
   for (size_t index = 0; index < types.size(); ++index) {
+    types[index].is_shown_as_text = may_be_shown_as_text(types[index]) && shown_types[index].oid == kText;
     const TypeOid declared_type = declared_types[index];
     if (!IsStringType(declared_type)) {
       types[index] = {declared_type, /*is_certain=*/true};
@@ -237,11 +246,13 @@ std::string WidenNarrowingCasts(PublicDatabase& database, std::string sql,
 
 TypeOid SelectTransferType(const ParameterType& type) {
   if (type.is_cast) return type.oid;
+  if (type.is_shown_as_text) return kText;
   if (type.oid == kInt2 || type.oid == kInt4 || type.oid == kInt8) return kNumeric;
   return type.oid == kDate ? kTimestamp : type.oid;
 }
 
 std::string FormatTransferredParameter(size_t index, const ParameterType& type, std::string_view value) {
+  if (type.is_shown_as_text) return FormatTypedParameter(index, type, /*is_binary=*/false, value);
   // The bytes of a small BIGINT are also those of a zero with decimal digits.
   if (type.oid != kDate && value.size() == sizeof(int64_t) &&
       value.find_first_not_of('\0') != std::string_view::npos)

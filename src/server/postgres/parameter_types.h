@@ -20,6 +20,8 @@ struct ParameterType {
   bool has_default_scale = false;  // it is cast to NUMERIC, which in DuckDB is DECIMAL(18,3)
   bool is_cast = false;            // the statement casts it to `oid`
   bool has_float_cast = false;     // it is cast to FLOAT, which in DuckDB has 32 bits
+  // An answer table's column gives it its type, and results show that column as text.
+  bool is_shown_as_text = false;
 };
 
 extern const IsolatedFunction kInferParameterTypes;
@@ -44,9 +46,10 @@ void CheckDefaultScaleLiterals(const std::string& sql);
 // process.
 std::string WidenNarrowingCasts(PublicDatabase& database, std::string sql,
                                 const std::vector<std::string>& literals, bool permits_widening);
-// The type in which a client should send a value for `type`, so that it need not drop a fraction or a time.
+// The type in which a client should send a value for `type`, so that it need not drop a fraction or a time,
+// and can send a value that it has read.
 TypeOid SelectTransferType(const ParameterType& type);
-// FormatTypedParameter for a `value` in the binary format of a wider transfer type. Throws unless `type`
+// FormatTypedParameter for a `value` in the binary format of another transfer type. Throws unless `type`
 // holds it.
 std::string FormatTransferredParameter(size_t index, const ParameterType& type, std::string_view value);
 [[noreturn]] void FailIndeterminateType(size_t index);

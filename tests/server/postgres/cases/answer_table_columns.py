@@ -4,6 +4,9 @@ from changing_answer_tables import DATES, check_error, open_report, run_report, 
 from clients import check_sql, describe_statement, execute_sql, open_connection
 from support import Federation, check_condition, check_success, wait_until
 
+TEXT_OID = 25
+FLOAT4_OID = 700
+
 
 def case_policy_drops_table_of_report(federation: Federation) -> None:
     """FLOAT and INTERVAL columns compare by value although the report no longer binds."""
@@ -87,3 +90,34 @@ def case_parameter_type_of_text_output(federation: Federation) -> None:
             )
             type_oids = (result.ftype(0), result.param_type(0))
             check_condition(type_oids[0] == type_oids[1], "equal types of output and parameter", type_oids)
+
+
+def case_text_parameter_keeps_column_type(federation: Federation) -> None:
+    """Such a parameter compares by value, in both formats. Another operand keeps its described type."""
+    report_sql = """SELECT (id + 4.1)::FLOAT AS rate, id * 0.5::DOUBLE AS share,
+                           (due + INTERVAL 1734 MILLISECOND)::TIMESTAMP_MS AS booked FROM loans"""
+    with open_report(federation, report_sql) as connection:
+        for condition, value, expected_count in (
+            ("rate = $1", b"4.1", b"1"),
+            ("rate > $1", b"9.5", b"4"),
+            ("booked = $1", b"2027-01-02 00:00:01.734", b"1"),
+            ("booked < $1", b"2027-01-02 00:00:01.7341", b"2"),
+        ):
+            result = describe_statement(
+                connection, b"", f"SELECT count(*) FROM answers.report WHERE {condition}"
+            )
+            check_condition(result.param_type(0) == TEXT_OID, "a text parameter", result.param_type(0))
+            for value_format in (0, 1):
+                result = connection.pgconn.exec_prepared(b"", [value], [value_format])
+                check_condition(
+                    result.get_value(0, 0) == expected_count,
+                    expected_count,
+                    (condition, result.error_message),
+                )
+        for condition in ("share::FLOAT > $1", "rate * 2 > $1", "rate > $1::REAL"):
+            result = describe_statement(
+                connection, b"", f"SELECT count(*) FROM answers.report WHERE {condition}"
+            )
+            check_condition(
+                result.param_type(0) == FLOAT4_OID, "a float4 parameter", (condition, result.param_type(0))
+            )
