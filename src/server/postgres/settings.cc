@@ -6,9 +6,10 @@
 #include <array>
 #include <charconv>
 #include <regex>
-#include <span>
+#include <set>
 #include <sstream>
 
+#include "common/ascii.h"
 #include "server/api/request_validation.h"
 #include "server/postgres/error.h"
 #include "server/sql/sql_tokens.h"
@@ -90,16 +91,31 @@ bool IsUtcName(const std::string& time_zone) {
   return std::regex_match(time_zone, kPattern);
 }
 
-// Whether `token` and `next` name a type with a time zone, or an operation that returns one.
-bool ReadsTimeZone(const SqlToken& token, const SqlToken& next) {
-  constexpr auto kTypes = std::to_array<std::string_view>({"timestamptz", "timetz"});
-  constexpr auto kFunctions =
-      std::to_array<std::string_view>({"timezone", "to_timestamp", "make_timestamptz"});
-  const auto is_listed = [&](std::span<const std::string_view> names) {
-    return std::ranges::any_of(names, [&](std::string_view name) { return token.Matches(name); });
-  };
-  return is_listed(kTypes) || (next.Matches("(") && is_listed(kFunctions)) ||
-         ((token.Matches("with") || token.Matches("at")) && next.Matches("time"));
+// Whether `sql` names a type with a time zone, or an operation that returns one.
+bool ReadsTimeZone(const std::string& sql) {
+  static const std::set<std::string> kTypes = {"timestamptz", "timetz", "timestamp with time zone",
+                                               "time with time zone"};
+  static const std::set<std::string> kFunctions = {"timezone", "to_timestamp", "make_timestamptz"};
+  std::vector<SqlToken> tokens = TokenizeSql(sql);
+  const size_t token_count = tokens.size();
+  tokens.resize(token_count + 2);
+  bool parses_timestamp = false;
+  bool has_zone_format = false;
+  for (size_t index = 0; index < token_count; ++index) {
+    const SqlToken& token = tokens[index];
+    const std::string name = ConvertToLowerCase(token.GetValue());
+    if (token.kind == SqlToken::Kind::kString) {
+      has_zone_format |= name.find("%z") != std::string::npos;
+      continue;
+    }
+    const bool is_call = tokens[index + 1].Matches("(");
+    parses_timestamp |= is_call && (name == "strptime" || name == "try_strptime");
+    if (kTypes.contains(name) || (is_call && kFunctions.contains(name)) ||
+        ((token.Matches("with") || token.Matches("at")) && tokens[index + 1].Matches("time") &&
+         tokens[index + 2].Matches("zone")))
+      return true;
+  }
+  return parses_timestamp && has_zone_format;
 }
 
 }  // namespace
@@ -152,10 +168,7 @@ void Settings::ResetValue(std::string_view name) {
 }
 
 void Settings::CheckTimeZone(const std::string& sql) const {
-  if (requested_time_zone_ == "local" || IsUtcName(requested_time_zone_)) return;
-  std::vector<SqlToken> tokens = TokenizeSql(sql);
-  tokens.emplace_back();
-  if (std::ranges::adjacent_find(tokens, ReadsTimeZone) == tokens.end()) return;
+  if (requested_time_zone_ == "local" || IsUtcName(requested_time_zone_) || !ReadsTimeZone(sql)) return;
   throw PostgresError(sqlstate::kFeatureNotSupported,
                       fmt::format("the session has set the time zone {:.60}, but TIMESTAMPTZ is "
                                   "evaluated only in UTC; write a DATE or TIMESTAMP, or SET TIME ZONE 'UTC'",

@@ -37,3 +37,18 @@ def case_time_zone(federation: Federation) -> None:
             connection.execute(reset_sql)
             for sql in statements:
                 check_sql(connection, sql, None, [(date(2026, 12, 31),)])
+
+
+def case_other_forms_with_time_zone(federation: Federation) -> None:
+    """A quoted type and a parsed offset are refused too, and a statement without a time zone is not."""
+    with open_report(federation, "SELECT id FROM loans") as connection:
+        connection.execute("SET TIME ZONE 'Asia/Tokyo'")
+        sql = "WITH time AS (SELECT {} AS instant) SELECT DISTINCT instant::DATE FROM time, answers.report"
+        for expression in (
+            "'2026-12-31 20:00:00+00'::\"timestamptz\"",
+            "'2026-12-31 20:00:00+00'::\"timestamp with time zone\"",
+            "strptime('2026-12-31 20:00+00', '%Y-%m-%d %H:%M%z')",
+            "try_strptime('2026-12-31 20:00 UTC', '%Y-%m-%d %H:%M %Z')",
+        ):
+            check_error(execute_sql(connection, f"SELECT {expression}::DATE FROM answers.report"), "0A000")
+        check_sql(connection, sql.format("strptime('2026-12-31', '%Y-%m-%d')"), None, [(date(2026, 12, 31),)])
