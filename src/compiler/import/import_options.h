@@ -23,6 +23,7 @@ struct ImportOptions {
   // length (variable_lists.h).
   bool uses_auxiliary_joins = false;
   // If set, replaces ExpandRecursiveCte. Returns the rows of the CTE, with their position as one more column.
+  // If the step depends on the order of its working table, that has such a column too.
   std::function<PlanPtr(importer::PlanBuilder&, const importer::RecursiveCte&)> list_recursive_rows;
 };
 

@@ -167,24 +167,22 @@ bool ReadsCte(const Json& json, const Json& cte_index) {
 }
 
 // Whether the operator `json`, or a descendant, has a call that follows the order of the rows of that CTE.
-// With `includes_ties`, so does any window, and a call whose ties that order breaks.
-bool AggregatesInCteOrder(const Json& json, const Json& cte_index, bool includes_ties) {
+// So does any window, and a call whose ties that order breaks.
+bool AggregatesInCteOrder(const Json& json, const Json& cte_index) {
   const auto follows_input = [&](const Json& call) {
-    if (call.at("aggregate_type") == "DISTINCT" || (HasValue(call, "order_bys") && !includes_ties))
-      return false;
+    if (call.at("aggregate_type") == "DISTINCT") return false;
     const Function function = ResolveAggregateFunction(GetString(call, "name"));
     return SelectsValueByOrder(call) || HasProperty(function, FunctionProperty::kDependsOnRowOrder) ||
-           (includes_ties && HasProperty(function, FunctionProperty::kArgumentOfExtreme));
+           HasProperty(function, FunctionProperty::kArgumentOfExtreme);
   };
-  if (includes_ties && json.at("type") == "LOGICAL_WINDOW" && ReadsCte(json, cte_index)) return true;
+  if (json.at("type") == "LOGICAL_WINDOW" && ReadsCte(json, cte_index)) return true;
   const auto checks_subquery = [](const Json& call) { return IsSubqueryCheck(call, "count_star"); };
   if (json.at("type") == "LOGICAL_AGGREGATE_AND_GROUP_BY" && ReadsCte(json, cte_index) &&
       std::ranges::none_of(json.at("expressions"), checks_subquery) &&
       std::ranges::any_of(json.at("expressions"), follows_input))
     return true;
-  return std::ranges::any_of(json.at("children"), [&](const Json& child) {
-    return AggregatesInCteOrder(child, cte_index, includes_ties);
-  });
+  return std::ranges::any_of(json.at("children"),
+                             [&](const Json& child) { return AggregatesInCteOrder(child, cte_index); });
 }
 
 // Makes the one call of `window`, any_value() OVER (), return the first value of `input` that is not NULL.
@@ -588,17 +586,25 @@ Relation OperatorImporter::ImportRecursiveCte(const Json& json) {
   if (HasValue(json, "key_targets")) RefuseConstruct("USING KEY", "aggregate outside the recursive CTE");
   CheckKeys(json, {"column_count", "ctename", "union_all"});
   const Relation anchor_rows = ImportUnorderedChild(json, 0);
-  // The working table has no order. Without `uses_auxiliary_joins`, a refusal selects direct evaluation.
-  if (options_.list_recursive_rows && !anchor_rows.order.empty() &&
-      AggregatesInCteOrder(json.at("children").at(1), json.at("table_index"),
-                           !options_.uses_auxiliary_joins)) {
+  // That order costs a sort in each step. Without `uses_auxiliary_joins`, a refusal selects direct
+  // evaluation.
+  const bool keeps_order = options_.list_recursive_rows && !anchor_rows.order.empty() &&
+                           AggregatesInCteOrder(json.at("children").at(1), json.at("table_index"));
+  if (keeps_order && !options_.uses_auxiliary_joins) {
     RefuseConstruct("an aggregate that depends on the order of the previous step's rows",
                     "write ORDER BY among its arguments");
   }
-  const PlanPtr anchor = ProjectColumns(anchor_rows);
-  const CorrelationDomain working_table{domain_count_++, MakeColumns(anchor->columns)};
-  ctes_[json.at("table_index").get<uint64_t>()] = MakeRelation(AddDomainPlaceholder(builder_, working_table));
-  const PlanPtr step = ProjectColumns(ImportUnorderedChild(json, 1));
+  const auto project_rows = [&](const Relation& rows) {
+    return ProjectColumns({keeps_order ? RestoreOrder(rows) : rows.plan, rows.columns});
+  };
+  const PlanPtr anchor = project_rows(anchor_rows);
+  CorrelationDomain working_table{domain_count_++, MakeColumns(anchor->columns)};
+  if (keeps_order) working_table.values.push_back(MakeConstant({}, kBigintType));
+  const PlanPtr placeholder = AddDomainPlaceholder(builder_, working_table);
+  Relation& previous_rows = ctes_[json.at("table_index").get<uint64_t>()] =
+      keeps_order ? MakeListing(placeholder) : MakeRelation(placeholder);
+  if (keeps_order) previous_rows.order_source = OrderSource::kOrderBy;
+  const PlanPtr step = project_rows(ImportUnorderedChild(json, 1));
   if (!std::ranges::equal(anchor->columns, step->columns, {}, &PlanColumn::type, &PlanColumn::type))
     RefuseConstruct("a recursive CTE on the result of list()", "cast it to VARCHAR");
   const RecursiveCte cte{anchor, step, working_table.id, HasValue(json, "union_all")};

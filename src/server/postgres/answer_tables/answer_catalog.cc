@@ -14,6 +14,8 @@ constexpr const char* kOwner = "recipient";
 // A report has the name of a file, which cannot contain a slash.
 constexpr std::string_view kResultPrefix = "recursion/";
 constexpr std::string_view kWorkingTablePrefix = "working/";
+// Precedes the name of a working table that is scanned with the positions of its rows.
+constexpr std::string_view kNumberedPrefix = "numbered/";
 constexpr std::string_view kMaterializedPrefix = "materialized/";
 
 Scan MakeFullScan(std::string table, size_t column_count) {
@@ -54,11 +56,14 @@ PlanPtr AnswerCatalog::AddRecursiveCte(importer::PlanBuilder& builder, const imp
   const std::string table = fmt::format("{}{}", kResultPrefix, recursive_ctes_.size());
   const std::string working_table = FormatWorkingTableName(table);
   AddTable(table, columns);
+  const std::string numbered_table = fmt::format("{}{}", kNumberedPrefix, working_table);
   AddTable(working_table, columns);
+  AddTable(numbered_table, columns);
   const PlanPtr step = TransformBottomUp(cte.step, [&](const PlanPtr& node) {
-    return importer::IsWorkingTable(node)
-               ? MakeNode(MakeFullScan(working_table, node->columns.size()), {}, node->columns)
-               : node;
+    if (!importer::IsWorkingTable(node)) return node;
+    const bool has_positions = node->columns.size() > cte.anchor->columns.size();
+    return MakeNode(MakeFullScan(has_positions ? numbered_table : working_table, node->columns.size()), {},
+                    node->columns);
   });
   recursive_ctes_[table] = {.anchor = apply_passes(cte.anchor),
                             .step = apply_passes(step),
@@ -82,6 +87,10 @@ std::string AnswerCatalog::PrintStatement(const PlanPtr& plan, const PlanMapper&
 std::string AnswerCatalog::PrintTableSource(const std::string& table, const PlanMapper& rewrite) const {
   if (table.starts_with(kWorkingTablePrefix) || table.starts_with(kMaterializedPrefix))
     return QuoteIdentifier(table);
+  if (table.starts_with(kNumberedPrefix)) {
+    return fmt::format("(SELECT *, row_number() OVER () FROM {})",
+                       QuoteIdentifier(table.substr(kNumberedPrefix.size())));
+  }
   if (!table.starts_with(kResultPrefix)) return FormatOrdinalTableName(table);
   const importer::RecursiveCte& cte = recursive_ctes_.at(table);
   return fmt::format(

@@ -46,3 +46,22 @@ def case_calls_without_recursion(federation: Federation) -> None:
 def case_ties_beside_exact_sum(federation: Federation) -> None:
     """The report's order also breaks the ties in a statement with a corrected form."""
     check_step(federation, "arg_max(id, id % 2)", "GROUP BY step HAVING sum(id * 0.1::DOUBLE) > 0")
+
+
+def case_orders_of_several_steps_beside_exact_sum(federation: Federation) -> None:
+    """Each step reads the rows of the previous one in their order, also through a join."""
+    sql = """WITH RECURSIVE s(id, step, ids) AS (
+               SELECT id, 0, '' FROM answers.report {}
+               SELECT id, step + 1, {} FROM s LEFT JOIN (VALUES (1), (2)) v(x) ON id = x
+               WHERE step < 3 AND id >= step)
+             SELECT DISTINCT ids, (SELECT sum(0.1::DOUBLE) FROM answers.report) FROM s WHERE step = 3"""
+    calls = {
+        "string_agg(id, '') OVER ()": "98765432",
+        "(arg_max(id, id % 2) OVER ())::VARCHAR": "9",
+        "(SELECT string_agg(id, '') FROM s)": "987654321",
+        "(SELECT string_agg(id, '' ORDER BY id % 2) FROM s)": "864297531",
+    }
+    with open_report(federation, REPORT_SQL) as connection:
+        for operator in ("UNION ALL", "UNION"):
+            for call, text in calls.items():
+                check_sql(connection, sql.format(operator, call), None, [(text, 1.0)])
