@@ -97,6 +97,29 @@ bool IsAllowedWindowCall(const json& call, const json& input) {
   return call.at("type") != "WINDOW_AGGREGATE" || IsAllowedAggregate(&call);
 }
 
+bool HasAggregate(const json& node) { return HasNode(node, "type", "LOGICAL_AGGREGATE_AND_GROUP_BY"); }
+
+// Whether only projections follow the one aggregate of the correlated subquery `node`. Below other operators,
+// DuckDB can drop its row over no input.
+bool EndsWithOnlyAggregate(const json& node) {
+  const std::string type = node.at("type");
+  const json& children = node.at("children");
+  if (type == "LOGICAL_AGGREGATE_AND_GROUP_BY")
+    return node.at("grouping_functions").empty() && !HasAggregate(children);
+  // DuckDB joins the distinct outer values with the aggregate.
+  const bool has_other_input =
+      type == "LOGICAL_MATERIALIZED_CTE" ||
+      (type == "LOGICAL_COMPARISON_JOIN" && children.at(0).at("type") == "LOGICAL_DELIM_GET");
+  if (has_other_input) return !HasAggregate(children.at(0)) && EndsWithOnlyAggregate(children.at(1));
+  return type == "LOGICAL_PROJECTION" && EndsWithOnlyAggregate(children.at(0));
+}
+
+// The importer accepts no correlated recursion.
+bool IsAllowedCorrelatedSubquery(const json& node) {
+  return !HasAggregate(node) ||
+         (HasNode(node, "type", "LOGICAL_RECURSIVE_CTE") && EndsWithOnlyAggregate(node));
+}
+
 bool IsAllowedOperator(const json& node, const json& plan) {
   static const std::set<std::string> kPlainTypes = {"LOGICAL_GET",
                                                     "LOGICAL_DUMMY_SCAN",
@@ -124,7 +147,7 @@ bool IsAllowedOperator(const json& node, const json& plan) {
     return false;
   const std::string type = node.at("type");
   if (type == "LOGICAL_AGGREGATE_AND_GROUP_BY") return node.at("grouping_sets").size() <= 1;
-  if (type == "LOGICAL_DELIM_JOIN") return !HasNode(children.at(1), "type", "LOGICAL_AGGREGATE_AND_GROUP_BY");
+  if (type == "LOGICAL_DELIM_JOIN") return IsAllowedCorrelatedSubquery(children.at(1));
   if (type != "LOGICAL_WINDOW") return kPlainTypes.contains(type);
   const json& input = HasNode(children, "type", "LOGICAL_CTE_REF") ? plan : children;
   return std::ranges::all_of(node.at("expressions"),

@@ -307,3 +307,19 @@ def case_limit_of_many_to_many_join(federation: Federation) -> None:
         }
         for sql, expected_rows in statements.items():
             check_sql(connection, sql.format("answers.report"), None, expected_rows)
+
+
+def case_aggregate_of_correlated_recursion(federation: Federation) -> None:
+    """A correlated recursive CTE can be aggregated, also over no rows."""
+    sql = """SELECT (WITH RECURSIVE s(x) AS (SELECT r.id UNION ALL SELECT x - 1 FROM s WHERE x > 0)
+                     SELECT {} FROM s WHERE x > 0 {}) FROM answers.report r WHERE id IN (0, 4) ORDER BY id"""
+    with open_report(federation, "SELECT id FROM loans") as connection:
+        for expression, values in (
+            ("sum(x)", [None, 10]),
+            ("count(*) + 1", [1, 5]),
+            ("coalesce(max(x), -1)", [-1, 4]),
+            ("max(x) IS NULL", [True, False]),
+        ):
+            check_sql(connection, sql.format(expression, ""), None, [(value,) for value in values])
+        # DuckDB would drop the row of the first outer value.
+        check_error(execute_sql(connection, sql.format("1", "HAVING max(x) IS NULL")), "0A000")
