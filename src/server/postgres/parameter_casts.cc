@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <span>
 
+#include "common/duckdb.h"
 #include "plan/public_database.h"
 #include "server/postgres/error.h"
+#include "server/postgres/parameter_text_calls.h"
 #include "server/postgres/parameter_types.h"
 #include "server/postgres/parameters.h"
 #include "server/sql/parameter_rounding.h"
@@ -92,6 +94,48 @@ void CheckRounding(PublicDatabase& database, const std::string& sql,
   }
 }
 
+// The literal of the text that `call` returns. Empty if it fails, which the execution reports.
+std::string EvaluateTextCall(DuckDbConnection& connection, const TextCall& call) {
+  try {
+    const RowSet result = connection.QueryRows("SELECT " + call.expression);
+    const SqlValue& value = result.rows.at(0).at(0);
+    return result.column_types.at(0) == kVarcharType && !IsNull(value)
+               ? QuoteString(std::get<std::string>(value))
+               : "";
+  } catch (const DuckDbError&) {
+    return "";
+  }
+}
+
+// Checks the result of each call as if it were a parameter.
+void CheckTextCalls(PublicDatabase& database, const std::string& sql,
+                    const std::vector<std::string>& literals) {
+  const std::vector<TextCall> calls = ListTextCalls(sql, literals);
+  if (calls.empty()) return;
+  DuckDbConnection connection{DuckDbDatabase()};
+  // The other literals have passed the checks, and so become part of the text.
+  const auto bind_text = [&](std::string_view text) { return BindParameters(text, literals); };
+  for (const TextCall& call : calls) {
+    const std::string literal = EvaluateTextCall(connection, call);
+    if (CountLiteralFractionDigits(literal) == 0) continue;
+    const size_t offset = call.source.data() - sql.data();
+    const std::string call_sql = bind_text(sql.substr(0, offset)) + " ($1::VARCHAR) " +
+                                 bind_text(sql.substr(offset + call.source.size()));
+    try {
+      CheckRounding(database, WidenNarrowingCasts(database, call_sql, {literal}, /*permits_widening=*/false),
+                    {literal});
+    } catch (const PostgresError& error) {
+      if (error.GetCode() != sqlstate::kIndeterminateDatatype) throw;
+      throw PostgresError(
+          sqlstate::kIndeterminateDatatype,
+          fmt::format(
+              "the text {:.60}, which a function takes from parameter ${}, would be rounded; cast the "
+              "function's result to DECIMAL(18,6), FLOAT8 or TIMESTAMP",
+              literal, call.parameter_index + 1));
+    }
+  }
+}
+
 // The members of a WidenedStatement, or the message of a PostgresError.
 json AddRequestedCasts(const json& request) {
   PublicDatabase database = CreateBindingDatabase(request.at("tables"));
@@ -113,6 +157,7 @@ json AddRequestedCasts(const json& request) {
     const std::string sql =
         WidenNarrowingCasts(database, request.at("sql"), search.GetLiterals(), reads_answer_tables);
     CheckRounding(database, sql, search.GetLiterals());
+    CheckTextCalls(database, sql, search.GetLiterals());
     return {{"literals", search.GetLiterals()}, {"sql", request.at("sql") == sql ? "" : sql}};
   } catch (const PostgresError& error) {
     return error.what();
@@ -128,7 +173,8 @@ WidenedStatement AddWideningCasts(const BindingInput& input, const std::vector<T
   std::vector<std::vector<std::string>> cast_types;
   std::ranges::transform(declared_types, literals, std::back_inserter(cast_types), ListCastTypes);
   if (std::ranges::all_of(cast_types, std::ranges::empty) &&
-      std::ranges::none_of(literals, CountLiteralFractionDigits))
+      std::ranges::none_of(literals, CountLiteralFractionDigits) &&
+      ListTextCalls(input.sql, literals).empty())
     return {literals};
   json response;
   try {

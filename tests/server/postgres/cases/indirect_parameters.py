@@ -135,3 +135,28 @@ def case_cast_of_product_in_submitted_query(federation: Federation) -> None:
                 check_error(execute_sql(connection, sql.format("%s"), [Decimal(value)]), "42P18")
             else:
                 check_sql(connection, sql.format("%s"), [Decimal(value)], [(Decimal(expected_text),)])
+
+
+def case_number_within_text_parameter(federation: Federation) -> None:
+    """The part of a parameter that a text function returns is converted only without loss."""
+    sql = "WITH p AS (SELECT %(text)b AS k) SELECT count(*) FROM answers.report, p WHERE {}"
+    with open_report(federation, REPORT_SQL) as connection:
+        for condition, value in (
+            ("id = split_part(%(text)b, ',', 1)", "1.5,2"),
+            ("id = split_part(p.k, ',', 2)", "2,1.5"),
+            ("id = string_split(%(text)b, ',')[1]", "1.5,2"),
+            ("id = substring(k FROM 3)", "x=1.5"),
+            ("share = replace(trim(k), ',', '.')", "1,504"),
+            ("share = split_part(k, ',', 1)::numeric", "1.5004,2"),
+            ("business_date = split_part(k, '/', 1)", "2027-01-01 12:30/2027-01-02"),
+        ):
+            check_error(execute_sql(connection, sql.format(condition), {"text": value}), "42P18")
+        for condition, value, row_count in (
+            ("id = split_part(k, ',', 1) AND share = split_part(k, ',', 2)", "2,0.5", 1),
+            ("id < split_part(k, ',', 1)::DOUBLE", "1.5,2", 2),
+            ("id::VARCHAR = split_part(k, ',', 1)", "1.5,2", 0),
+            ("business_date = left(k, 10)", "2027-01-01 12:30", 10),
+            ("business_date = date(split_part(k, '/', 1))", "2027-01-01 12:30/2027-01-02", 10),
+            ("len(string_split(k, ',')) = id", "1.5,2", 1),
+        ):
+            check_sql(connection, sql.format(condition), {"text": value}, [(row_count,)])
