@@ -50,6 +50,17 @@ bool IsExplicitCast(const json& cast, const std::string& sql) {
   return text.starts_with("::") || text == "cast" || text == "try_cast";
 }
 
+bool IsReferencedCast(const json& cast, const std::string& sql) {
+  const auto location = cast.value("query_location", sql.size());
+  const auto operand_location = cast.at("child").value("query_location", sql.size());
+  if (location >= sql.size() || operand_location >= location) return false;
+  std::vector<SqlToken> tokens = TokenizeSql(std::string_view(sql).substr(location));
+  tokens.resize(2);
+  using enum SqlToken::Kind;
+  return (tokens[0].kind == kNumber || tokens[0].kind == kWord || tokens[0].kind == kQuotedIdentifier) &&
+         !tokens[1].Matches("(");
+}
+
 SqlToken FindUnsizedTypeName(const json& cast, const std::string& sql) {
   const auto text =
       std::string_view(sql).substr(std::min(cast.value("query_location", sql.size()), sql.size()));

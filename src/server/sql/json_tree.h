@@ -13,6 +13,9 @@ namespace tercet {
 std::vector<const nlohmann::json*> ListNodes(const nlohmann::json& tree, const char* key, const char* value);
 // Whether `sql` has written `cast`, a node of its plan.
 bool IsExplicitCast(const nlohmann::json& cast, const std::string& sql);
+// Whether `cast` is an output of a SELECT that a position or an alias refers to, as in `GROUP BY 1`. It then
+// has the location of that reference, so that IsExplicitCast is false.
+bool IsReferencedCast(const nlohmann::json& cast, const std::string& sql);
 // The token of `sql` that names the type of the explicit `cast`. Empty if that type has a precision.
 SqlToken FindUnsizedTypeName(const nlohmann::json& cast, const std::string& sql);
 

@@ -78,6 +78,11 @@ size_t GetFactorScale(const json& factor) {
   return FindScale(GetType(is_converted ? factor.at("child") : factor)).value_or(0);
 }
 
+bool HasDefaultPrecision(const json& type) {
+  return FindScale(type) == kDefaultScale &&
+         type.at("type_info").value("width", 0) == kDefaultIntegerDigits + kDefaultScale;
+}
+
 bool RoundsWithinDefaultScale(const json& expression) {
   if (expression.value("name", json()) != "round") return false;
   const json digit_count = expression.value(json::json_pointer("/children/1/value/value"), json());
@@ -198,7 +203,11 @@ class FractionTracer {
   // The operand of `cast` has `digit_count` fraction digits.
   bool IsCheckedRounding(const json& cast, size_t digit_count) const {
     const bool drops_digits = digit_count > CountKeptDigits(GetType(cast.at("child")), GetType(cast));
-    if (checked_casts_.type_names.empty()) return drops_digits && !IsExplicitCast(cast, sql_);
+    if (checked_casts_.type_names.empty()) {
+      // The plan does not show whether a referenced cast has written the default precision.
+      return drops_digits && !IsExplicitCast(cast, sql_) &&
+             (HasDefaultPrecision(GetType(cast)) || !IsReferencedCast(cast, sql_));
+    }
     return (drops_digits || GetType(cast).at("id") == "FLOAT") && IsExplicitCast(cast, sql_) &&
            !rounded_arguments_.contains(&cast) &&
            checked_casts_.type_names.contains(ConvertToLowerCase(FindUnsizedTypeName(cast, sql_).GetValue()));

@@ -160,3 +160,16 @@ def case_number_within_text_parameter(federation: Federation) -> None:
             ("len(string_split(k, ',')) = id", "1.5,2", 1),
         ):
             check_sql(connection, sql.format(condition), {"text": value}, [(row_count,)])
+
+
+def case_cast_of_referenced_output(federation: Federation) -> None:
+    """A written cast may round, also if a position or an alias refers to it. An implicit one may not."""
+    sql = "SELECT (share * %s)::{} AS band FROM answers.report {} ORDER BY 1"
+    factor = Decimal("0.91234")
+    with open_report(federation, REPORT_SQL) as connection:
+        for clause in ("GROUP BY 1", "GROUP BY band", 'WHERE "band" >= 0 GROUP BY ALL'):
+            check_sql(connection, sql.format("INTEGER", clause), [factor], [(0,), (1,), (2,)])
+        check_error(execute_sql(connection, sql.format("NUMERIC", "GROUP BY 1"), [factor]), "42P18")
+        sql = "SELECT id, trim(%b) AS k FROM answers.report {}"
+        for clause in ("WHERE id = k", "GROUP BY 1, 2 HAVING id = k"):
+            check_error(execute_sql(connection, sql.format(clause), ["1.5"]), "42P18")
