@@ -1,10 +1,10 @@
-# Bug 905: CSV rows that start with a name that the header lacks were stored shifted (open in part)
+# Bug 905: CSV rows that start with a name that the header lacks were stored shifted
 
 - **Found by** an independent test of the clients, by a model.
 - **Symptom.** `"1",17,1200.5,` below three names, as R's `write.table` and pandas' `index_label=False` write it, was stored with the row number as its ID, with exit code 0, if the last column was NULL in all rows. Release 0.3.0 does the same.
 - **Cause.** The empty last field counted as a trailing separator unless two fields could be one value.
-- **Failed attempt.** Refusing whenever the row is valid without its first field. That refuses `5.25,10,`, and any name with a number under the declaration that [bug 490](bug_490_headerless_trailing_separator.md) advises, which tests require to be stored.
-- **Fix.** Such a row needs `--trailing-separator` if its first field is a row number, or is quoted like the header, as R's names are.
-- **Remaining.** Under `--escape '"'`, an unquoted index of texts before a column of texts has the bytes of the files that that declaration admits. docs/feeds.md excludes `index_label=False` from the declaration for pandas.
-- **Test.** `CsvConversionTest.RefusesASurplusFieldThatMayBeARowName`. `index_without_header_field.text_index_under_declared_escape` is expected to fail.
-- **Cost.** A file whose rows do end with a separator, and are valid in both readings, needs that declaration.
+- **Failed attempt.** Refusing only a first row that starts with digits or with R's quoted name, and is valid without them. That missed an index of texts, dates or fractions, one of several fields, and `0,17,NA,`.
+- **Fix.** The file needs `--trailing-separator` if its first 100 rows fit the table without their first fields, whatever those are. A column does not fit if it gets an inexact integer ([bug 934](bug_934_trailing_separator_after_id_refused.md)), or more invalid than valid values, not counting texts such as `NA`. A text that is quoted without need below an unquoted header is no index, since neither exporter writes that.
+- **Test.** `CsvConversionTest.RefusesASurplusFieldThatMayBeARowName`, `RefusesASurplusFieldThatMayBeAnIndexOfAnyType`, and `index_without_header_field`.
+- **Changed tests.** Two required files with both readings to be stored. `IgnoresASurplusFieldThatMayBeAValueOnlyIfItIsDeclared` now expects a refusal under `--escape '"'` alone, and the same rows with `--trailing-separator`. The last column of `trailing_separator_after_decimal_and_integer` is now NOT NULL, which leaves one reading.
+- **Cost.** A file whose rows do end with a separator, and fit both readings, needs that declaration. For a table of only texts, `--escape '"'` no longer suffices.

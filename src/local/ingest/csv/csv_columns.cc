@@ -126,19 +126,6 @@ bool CsvColumns::MayBeRow(std::span<const CsvField> fields) const {
          CountValues(fields).invalid_count == 0;
 }
 
-bool CsvColumns::HasInexactInteger(std::span<const CsvField> fields) const {
-  return std::ranges::any_of(columns_, [&](const CsvColumn& column) {
-    if (!column.field || *column.field >= fields.size() || column.definition.type.kind != TypeKind::kInteger)
-      return false;
-    const std::optional<std::string_view> text = GetText(fields, column);
-    if (!text) return false;
-    for (size_t spelling = 0; spelling < column.parser.GetSpellingCount(); ++spelling) {
-      if (column.parser.ParseValue(*text, spelling).fit == ParsedValue::Fit::kExact) return false;
-    }
-    return column.parser.HasSpelling(*text);
-  });
-}
-
 bool IsBlankField(const CsvField& field) { return TrimSpaces(field.text).empty(); }
 
 bool IsTextFormula(std::string_view text) {

@@ -53,8 +53,6 @@ class CsvColumns {
   ValueCounts CountValues(std::span<const CsvField> fields) const;
   // Whether there are as many `fields` as in a row, and none is invalid.
   bool MayBeRow(std::span<const CsvField> fields) const;
-  // Whether an integer column would get a number with a fraction, or one beyond its type's range.
-  bool HasInexactInteger(std::span<const CsvField> fields) const;
 
  private:
   std::optional<std::string_view> DecodeField(const CsvField& field, const CsvColumn& column) const;

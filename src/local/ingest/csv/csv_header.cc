@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <array>
 #include <span>
 
 #include "common/ascii.h"
@@ -21,6 +22,37 @@ constexpr size_t kSampleRecordCount = 100;
 std::string GetNamedSeparator(std::string_view line) {
   if (line.size() > 2 && line.starts_with('"') && line.ends_with('"')) line = line.substr(1, line.size() - 2);
   return line.starts_with("sep=") && line.size() == 5 ? std::string(line.substr(4)) : "";
+}
+
+// Whether `column` has an integer type, and the number `text` has a fraction or exceeds its range.
+bool IsInexactInteger(const CsvColumn& column, std::string_view text) {
+  if (column.definition.type.kind != TypeKind::kInteger) return false;
+  for (size_t spelling = 0; spelling < column.parser.GetSpellingCount(); ++spelling) {
+    if (column.parser.ParseValue(text, spelling).fit == ParsedValue::Fit::kExact) return false;
+  }
+  return true;
+}
+
+// Whether at most half of the values that `rows` give `column` are invalid, not counting undeclared NULL
+// texts, and no integer is inexact. A DECIMAL may be, since exporters write floating-point rounding errors.
+bool MayFitColumn(const CsvColumns& columns, const CsvColumn& column,
+                  const std::vector<std::span<const CsvField>>& rows) {
+  constexpr auto kNullTexts = std::to_array<std::string_view>(
+      {"na", "n/a", "#n/a", "<na>", "nan", "nat", "none", "null", "\\n", "-", ".", "?"});
+  if (!column.field) return true;
+  ValueCounts counts;
+  for (const std::span<const CsvField> fields : rows) {
+    const std::optional<std::string_view> text = columns.GetText(fields, column);
+    if (!text) {
+      counts.invalid_count += column.definition.is_nullable ? 0 : 1;
+    } else if (column.parser.GetSpellingCount() == 0 || column.parser.HasSpelling(*text)) {
+      if (IsInexactInteger(column, *text)) return false;
+      ++counts.valid_count;
+    } else if (std::ranges::count(kNullTexts, ConvertToLowerCase(std::string(*text))) == 0) {
+      ++counts.invalid_count;
+    }
+  }
+  return counts.invalid_count <= counts.valid_count;
 }
 
 class HeaderReader {
@@ -211,7 +243,7 @@ class HeaderReader {
     // A declared escape of quotes implies that the exporter quotes such values.
     if (format_.escape != "\"" && MayHaveSplitValue(records[0]))
       fail_record("the header", "quote each value that contains the separator");
-    if (MayStartWithRowName(records))
+    if (MayStartWithIndex(records))
       fail_record("the header", "if each row starts with its name or index, export the file without those");
     layout_.surplus_field_count = records[0].fields.size() - layout_.field_count;
   }
@@ -224,20 +256,27 @@ class HeaderReader {
            });
   }
 
-  // pandas and R's write.table may start each row with a number that the header lacks. R quotes a row's name
-  // like the header. A DECIMAL's surplus digits do not exclude that reading, since both programs export
-  // the rounding errors of their floating-point numbers.
-  bool MayStartWithRowName(const std::vector<CsvRecord>& records) const {
-    const CsvColumns columns(table_, format_, layout_);
+  // pandas and R's write.table may start each row with index fields of any type that the header lacks.
+  bool MayStartWithIndex(const std::vector<CsvRecord>& records) const {
+    // Both quote a value without need only if they also quote the header.
     const CsvField& first = records[0].fields.front();
-    const bool is_number =
-        !first.text.empty() && first.text.find_first_not_of("0123456789") == std::string_view::npos;
-    return (is_number || (first.is_quoted && header_.is_quoted)) &&
-           columns.MayBeRow(std::span(records[0].fields).subspan(1)) &&
-           std::ranges::none_of(records, [&](const CsvRecord& record) {
-             return record.fields.size() == records[0].fields.size() &&
-                    columns.HasInexactInteger(std::span(record.fields).subspan(1));
-           });
+    if (first.is_quoted && !header_.is_quoted && !format_.has_no_header && !first.text.empty() &&
+        first.text.find_first_of("\"\r\n" + layout_.dialect.separator) == std::string_view::npos &&
+        first.text.find_first_not_of("0123456789") != std::string_view::npos)
+      return false;
+    const CsvColumns columns(table_, format_, layout_);
+    const size_t field_count = records[0].fields.size();
+    for (size_t index_count = 1; index_count + layout_.field_count <= field_count; ++index_count) {
+      std::vector<std::span<const CsvField>> rows;
+      for (const CsvRecord& record : records) {
+        if (record.fields.size() == field_count)
+          rows.push_back(std::span(record.fields).subspan(index_count));
+      }
+      if (std::ranges::all_of(columns.GetColumns(),
+                              [&](const CsvColumn& column) { return MayFitColumn(columns, column, rows); }))
+        return true;
+    }
+    return false;
   }
 
   // Whether `record` may be a row once some adjacent fields are joined.

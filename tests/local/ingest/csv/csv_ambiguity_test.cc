@@ -219,7 +219,10 @@ TEST(CsvAmbiguityTest, IgnoresASurplusFieldThatMayBeAValueOnlyIfItIsDeclared) {
            {"a VARCHAR, b VARCHAR, c INTEGER", "a,b,c\nx,y,1,\nv,w,,\n", "x|y|1\nv|w|NULL\n"}}) {
     SCOPED_TRACE(content);
     EXPECT_THAT(ReadCsv(columns, content), HasSubstr("state --trailing-separator"));
-    for (const CsvFormat& format : {CsvFormat{.has_trailing_separator = true}, {.escape = "\""}}) {
+    // The first field may also be an index, which no escape excludes.
+    EXPECT_THAT(ReadCsv(columns, content, {.escape = "\""}), HasSubstr("state --trailing-separator"));
+    for (const CsvFormat& format :
+         {CsvFormat{.has_trailing_separator = true}, {.escape = "\"", .has_trailing_separator = true}}) {
       EXPECT_EQ(ReadCsv(columns, content, format), expected);
       EXPECT_THAT(ReadCsv("a VARCHAR, b VARCHAR", "a,b\nLee,Ann,\nBo,Oslo\n", format),
                   HasSubstr("line 3 has 2 fields"));

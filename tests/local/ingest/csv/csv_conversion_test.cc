@@ -296,6 +296,20 @@ TEST(CsvConversionTest, RefusesASurplusFieldThatMayBeARowName) {
   EXPECT_EQ(ReadCsv(columns, "id,amount,note\n0,17,late,\n", {.escape = "\""}), "0|17.00|late\n");
 }
 
+TEST(CsvConversionTest, RefusesASurplusFieldThatMayBeAnIndexOfAnyType) {
+  const std::string columns = "id VARCHAR, amount DECIMAL(9,2), note VARCHAR";
+  for (const std::string rows :
+       {"0,17,NA,\n", "0,17,late,\n1,18,5.50,\n2,19,6.50,\n", "0.5,17,1200.5,\n", "-1,17,1200.5,\n",
+        "2026-12-31,17,1200.5,\n", "K1,17,1200.5,\n", "0,1,,,\n"}) {
+    EXPECT_THAT(ReadCsv(columns, "id,amount,note\n" + rows, {.escape = "\""}),
+                HasSubstr("starts with its name or index"))
+        << rows;
+  }
+  EXPECT_THAT(ReadCsv("a INTEGER, b DATE, c DATE", "a,b,c\n0,,,\n1,,,\n"), HasSubstr("line 2 has 4 fields"));
+  EXPECT_EQ(ReadCsv(columns, "id,amount,note\n0,17,late,\n1,18,5,\n2,19,paid,\n", {.escape = "\""}),
+            "0|17.00|late\n1|18.00|5\n2|19.00|paid\n");
+}
+
 TEST(CsvConversionTest, AcceptsATrailingSeparatorIfARowNameWouldGiveAnInvalidInteger) {
   const std::string columns = "id INTEGER NOT NULL, amount DECIMAL(12,2), fee DOUBLE";
   for (const auto& [rows, expected] : std::vector<std::array<std::string, 2>>{

@@ -62,10 +62,9 @@ def case_trailing_separator_after_date_and_integer(federation: Federation) -> No
 
 
 def case_trailing_separator_after_decimal_and_integer(federation: Federation) -> None:
-    """`5.25,10` is no split number either."""
-    check_row_count(
-        federation, "price DECIMAL(9,2), quantity INTEGER", "price,quantity\n5.25,10,\n6.75,7,\n", 2
-    )
+    """`5.25,10` is no split number either, but 5.25 may be an index unless `quantity` is NOT NULL."""
+    content = "price,quantity\n5.25,10,\n6.75,7,\n"
+    check_row_count(federation, "price DECIMAL(9,2), quantity INTEGER NOT NULL", content, 2)
 
 
 def case_quoted_null_text_in_boolean(federation: Federation) -> None:
