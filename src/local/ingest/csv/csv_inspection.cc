@@ -102,8 +102,8 @@ class CsvInspector {
     return true;
   }
 
-  Part ProfilePart(std::string_view text, size_t kept_byte_count) const {
-    Part part{text, kept_byte_count, CsvProfile(*columns_), text};
+  Part ProfilePart(std::string_view text, size_t kept_byte_count, CsvProfile empty_profile) const {
+    Part part{text, kept_byte_count, std::move(empty_profile), text};
     CsvParser parser(layout_.dialect);
     try {
       part.profile.AddRecords(*columns_, header_, parser, part.rest, kept_byte_count);
@@ -126,12 +126,16 @@ class CsvInspector {
       parts.push_back({start, std::max(rest.size(), kept_byte_count), CsvProfile(*columns_)});
     }
     RunInParallel(parts.size(), [&](size_t index) {
-      parts[index] = ProfilePart(parts[index].text, parts[index].kept_byte_count);
+      parts[index] = ProfilePart(parts[index].text, parts[index].kept_byte_count, CsvProfile(*columns_));
     });
     for (Part& part : parts) {
-      if (part.text.size() != text.size()) part = ProfilePart(text, part.kept_byte_count);
+      if (part.text.size() != text.size())
+        part = ProfilePart(text, part.kept_byte_count, CsvProfile(*columns_));
+      if (std::optional<CsvProfile> profile = profile_->MakeRecordingProfile(*columns_, part.profile))
+        part = ProfilePart(text, part.kept_byte_count, std::move(*profile));
       AppendPart(part);
       text = part.rest;
+      part.profile.columns.clear();  // frees the recorded numbers
     }
   }
 

@@ -209,6 +209,23 @@ void CsvProfile::AppendProfile(const CsvProfile& other, uint64_t line_offset) {
   }
 }
 
+std::optional<CsvProfile> CsvProfile::MakeRecordingProfile(const CsvColumns& csv_columns,
+                                                           const CsvProfile& other) const {
+  std::optional<CsvProfile> profile;
+  for (size_t index = 0; index < columns.size(); ++index) {
+    const ColumnProfile& later = other.columns[index];
+    for (uint32_t rest = columns[index].fitting_spellings & later.fitting_spellings; rest != 0;
+         rest &= rest - 1) {
+      const size_t spelling = std::countr_zero(rest);
+      if (!columns[index].spellings[spelling].numbers.MayEndGroupIn(later.spellings[spelling].numbers))
+        continue;
+      if (!profile) profile.emplace(csv_columns);
+      profile->columns[index].spellings[spelling].numbers.recorded_numbers.emplace();
+    }
+  }
+  return profile;
+}
+
 void CsvProfile::CheckMismatches(const CsvColumns& csv_columns) const {
   for (size_t index = 0; index < columns.size(); ++index) {
     if (columns[index].spellings.empty() || columns[index].fitting_spellings != 0) continue;

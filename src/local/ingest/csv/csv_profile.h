@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -37,6 +38,10 @@ struct CsvProfile {
                   std::string_view& text, size_t kept_byte_count);
   // `other` describes the next rows, whose line numbers lack `line_offset`.
   void AppendProfile(const CsvProfile& other, uint64_t line_offset);
+  // If a group with a subtotal may end in `other`, which describes the next rows, returns an empty profile
+  // that records the numbers of such columns. AppendProfile then needs those rows in it, instead of `other`.
+  std::optional<CsvProfile> MakeRecordingProfile(const CsvColumns& csv_columns,
+                                                 const CsvProfile& other) const;
   // Throws CsvError naming a value if no spelling fits some column.
   void CheckMismatches(const CsvColumns& csv_columns) const;
   // Sets the spellings and conventions of `layout`. Throws CsvError unless those that fit all of a column's

@@ -15,6 +15,9 @@ constexpr int kMaxLevelCount = 4;
 constexpr size_t kMaxOpenGroupCount = 4;
 constexpr size_t kMaxSampleSize = 512;
 constexpr uint64_t kMaxStepSampleSize = 64;
+constexpr double kMaxSquareSumError = 1e-10;  // relative
+constexpr double kMinLabeledMeanOdds = 1e3;
+constexpr double kMinUnlabeledMeanOdds = 1e6;
 
 double GetMagnitude(__int128 number) {
   const auto narrow = static_cast<int64_t>(number);  // its conversion needs no library call
@@ -22,7 +25,8 @@ double GetMagnitude(__int128 number) {
 }
 
 NumberSum MakeSum(__int128 number) {
-  return {static_cast<unsigned __int128>(number), GetMagnitude(number), number != 0 ? 1U : 0U};
+  const double magnitude = GetMagnitude(number);
+  return {static_cast<unsigned __int128>(number), magnitude, number != 0 ? 1U : 0U, 1, magnitude * magnitude};
 }
 
 uint64_t UpdateStep(uint64_t step, __int128 number) {
@@ -32,6 +36,14 @@ uint64_t UpdateStep(uint64_t step, __int128 number) {
 
 bool IsDominant(const SumProfile::Candidate& candidate) {
   return GetMagnitude(candidate.number) >= (1 - kMaxRelativeRoundingError) * candidate.sum_above.magnitude;
+}
+
+bool IsSumOf(__int128 total, const NumberSum& sum) {
+  const double error = GetMagnitude(static_cast<__int128>(sum.value - total));
+  const auto count = static_cast<double>(sum.nonzero_count);
+  // Rounded summands, if they are large enough that few sums come that close by chance.
+  return error == 0 ||
+         (count >= 3 && 2 * error <= count + 1 && GetMagnitude(total) >= 1000 * count * (2 * error + 1));
 }
 
 bool IsLetter(char byte) { return (byte | ' ') >= 'a' && (byte | ' ') <= 'z'; }
@@ -47,19 +59,42 @@ bool IsTotalWord(std::string_view word) {
          });
 }
 
-// In its first or its last word, or after an initial "Sub " or "Grand ".
-[[gnu::flatten]] bool HasTotalWord(std::string_view text) {
+bool IsMeanWord(std::string_view word) {
+  constexpr auto kWords = std::to_array<std::string_view>(
+      {"average", "avg", "mean", "durchschnitt", "mittelwert", "moyenne", "promedio", "media", "gemiddelde"});
+  return std::ranges::any_of(kWords, [&](std::string_view expected) {
+    return std::ranges::equal(word, expected, {}, ConvertLetterToLowerCase);
+  });
+}
+
+struct LabelWords {
+  bool has_total = false;
+  bool has_mean = false;
+};
+
+// Adds those in the first or the last word of `text`, or after an initial "Sub " or "Grand ".
+[[gnu::flatten]] void AddLabelWords(std::string_view text, LabelWords& words) {
   for (const std::string_view prefix : {"sub ", "sub-", "grand "}) {
     if (std::ranges::equal(text.substr(0, prefix.size()), prefix, {}, ConvertLetterToLowerCase))
       text.remove_prefix(prefix.size());
   }
   const auto first = std::ranges::find_if(text, IsLetter);
-  if (first == text.end()) return false;
+  if (first == text.end()) return;
+  const auto add_word = [&](std::string_view word) {
+    words.has_total |= IsTotalWord(word);
+    words.has_mean |= IsMeanWord(word);
+  };
   const auto first_end = std::find_if_not(first, text.end(), IsLetter);
   const auto last = std::find_if(text.rbegin(), text.rend(), IsLetter);
-  return IsTotalWord({first, first_end}) ||
-         (last.base() != first_end &&
-          IsTotalWord({std::find_if_not(last, text.rend(), IsLetter).base(), last.base()}));
+  add_word({first, first_end});
+  if (last.base() != first_end) add_word({std::find_if_not(last, text.rend(), IsLetter).base(), last.base()});
+}
+
+// The largest power of ten that divides the non-zero `number`.
+double GetDecimalStep(__int128 number) {
+  double step = 1;
+  for (; number % 10 == 0; number /= 10) step *= 10;
+  return step;
 }
 
 bool IsNullField(const CsvFormat& format, const CsvField& field) {
@@ -83,10 +118,10 @@ struct Evidence {
     match = CompareSum(number, expected, count, type);
     const double error = std::abs(static_cast<double>(number) - static_cast<double>(expected));
     is_exact = match > SumMatch::kRounded || error == 0;
-    double step = 1;
-    for (__int128 rest = number; rest % 10 == 0; rest /= 10) step *= 10;
-    if (match != SumMatch::kNone)
-      odds = GetMagnitude(number) / std::max({step, static_cast<double>(column_step), 2 * error + 1});
+    if (match != SumMatch::kNone) {
+      odds = GetMagnitude(number) /
+             std::max({GetDecimalStep(number), static_cast<double>(column_step), 2 * error + 1});
+    }
   }
 
   // For a row that nothing else sets apart. The postings of a ledger cancel, and so often leave one amount.
@@ -148,10 +183,7 @@ class TotalFinder {
 
   // Weaker evidence suffices if every row with the mark has it.
   void FindMarkedTotals(const std::vector<uint64_t>& line_numbers, bool is_label) {
-    std::vector<SumProfile::Candidate> rows;
-    std::ranges::copy_if(profile_.candidates, std::back_inserter(rows), [&](const auto& candidate) {
-      return std::ranges::binary_search(line_numbers, candidate.line_number);
-    });
+    const std::vector<SumProfile::Candidate> rows = ListCandidates(line_numbers);
     const bool has_all_rows = line_numbers.size() < MarkedRows::kMaxRowCount;
     bool are_all_sums = true;
     bool has_several_summands = false;
@@ -179,9 +211,50 @@ class TotalFinder {
     if (are_all_sums && has_several_summands) AddLine(rows[0].line_number);
   }
 
+  // The odds of one row must reach `min_odds` per row with the mark. If every such row has the mean of an
+  // adjacent group, the product of their odds must reach it.
+  void FindMarkedMeans(const std::vector<uint64_t>& line_numbers, double min_odds) {
+    const std::vector<SumProfile::Candidate> rows = ListCandidates(line_numbers);
+    const bool has_all_rows = line_numbers.size() < MarkedRows::kMaxRowCount;
+    double odds_product = 1;
+    for (size_t index = 0; index + (has_all_rows ? 0 : 1) < rows.size(); ++index) {
+      const std::array<NumberSum, 4> sums = ListSummedRanges(rows, index);
+      const double odds =
+          std::max(GetMeanOdds(rows[index].number, sums[0]), GetMeanOdds(rows[index].number, sums[1]));
+      if (odds >= min_odds * static_cast<double>(rows.size())) AddLine(rows[index].line_number);
+      odds_product *= odds;
+    }
+    if (odds_product >= min_odds) AddLine(rows[0].line_number);
+  }
+
   uint64_t GetFirstLine() const { return first_line_number_; }
 
  private:
+  std::vector<SumProfile::Candidate> ListCandidates(const std::vector<uint64_t>& line_numbers) const {
+    std::vector<SumProfile::Candidate> rows;
+    std::ranges::copy_if(profile_.candidates, std::back_inserter(rows), [&](const auto& candidate) {
+      return std::ranges::binary_search(line_numbers, candidate.line_number);
+    });
+    return rows;
+  }
+
+  // Zero unless `number` is the rounded mean of `sum`. Otherwise the number of equally round values within
+  // one standard deviation of the summands. It is at least 1.
+  double GetMeanOdds(__int128 number, const NumberSum& sum) const {
+    if (sum.count == 0) return 0;
+    const __int128 mean = static_cast<__int128>(sum.value) / static_cast<__int128>(sum.count);
+    if (CompareSum(number, mean, 1, type_) == SumMatch::kNone) return 0;
+    // The subtraction of sums of squares leaves a rounding error, also for a constant group.
+    const double variance =
+        (sum.square_sum - kMaxSquareSumError * profile_.sum.square_sum) / static_cast<double>(sum.count) -
+        std::pow(GetMagnitude(mean) + 1, 2);
+    // A number that other rows have, such as a price, is as likely as its frequency shows.
+    if (variance <= 0 || std::ranges::count(profile_.groups.first_numbers, number) > 1) return 1;
+    const double step =
+        std::max({GetDecimalStep(number), static_cast<double>(profile_.step), GetMagnitude(number - mean)});
+    return std::max(std::sqrt(variance) / step, 1.0);
+  }
+
   void AddLine(uint64_t line_number) {
     if (first_line_number_ == 0 || line_number < first_line_number_) first_line_number_ = line_number;
   }
@@ -252,9 +325,12 @@ bool MarkedRows::AddRow(const CsvFormat& format, const CsvRecord& record) {
     line_numbers[mark].push_back(record.line_number);
     is_kept = true;
   };
-  add_mark(kLabelMark, [&] { return std::ranges::any_of(record.fields, HasTotalWord, &CsvField::text); });
-  for (size_t field = 0; field < std::min(record.fields.size(), kMarkCount - 1); ++field)
-    add_mark(kLabelMark + 1 + field, [&] { return IsNullField(format, record.fields[field]); });
+  LabelWords words;
+  for (const CsvField& field : record.fields) AddLabelWords(field.text, words);
+  add_mark(kLabelMark, [&] { return words.has_total; });
+  add_mark(kMeanMark, [&] { return words.has_mean; });
+  for (size_t field = 0; field < std::min(record.fields.size(), kMarkCount - kFirstNullMark); ++field)
+    add_mark(kFirstNullMark + field, [&] { return IsNullField(format, record.fields[field]); });
   return is_kept;
 }
 
@@ -278,20 +354,13 @@ void GroupTracker::Group::AddNumber(__int128 number) {
 
 void GroupTracker::AddNumber(__int128 number, uint64_t line_number) {
   if (first_numbers.size() < kMaxSampleSize) first_numbers.push_back(number);
-  const auto is_sum_of = [](__int128 total, const Group& group) {
-    const double error = GetMagnitude(static_cast<__int128>(group.sum.value - total));
-    const auto count = static_cast<double>(group.sum.nonzero_count);
-    // Rounded summands, if they are large enough that few sums come that close by chance.
-    return error == 0 ||
-           (count >= 3 && 2 * error <= count + 1 && GetMagnitude(total) >= 1000 * count * (2 * error + 1));
-  };
   const auto keep_subtotal = [](std::vector<Subtotal>& subtotals, const Subtotal& subtotal) {
     if (subtotal.group.sum.nonzero_count > 1 && subtotals.size() < kMaxSampleSize)
       subtotals.push_back(subtotal);
   };
   bool has_match = false;
   for (Group& group : open_groups) {
-    if (is_sum_of(number, group)) {
+    if (IsSumOf(number, group.sum)) {
       keep_subtotal(trailing_subtotals, {line_number, number, group});
       has_match = true;
       if (group.sum.nonzero_count == 1) ++equal_pair_count;
@@ -306,9 +375,34 @@ void GroupTracker::AddNumber(__int128 number, uint64_t line_number) {
     return;
   }
   open_subtotal.group.AddNumber(number);
-  if (!is_sum_of(open_subtotal.number, open_subtotal.group)) return;
+  if (!IsSumOf(open_subtotal.number, open_subtotal.group.sum)) return;
   keep_subtotal(leading_subtotals, open_subtotal);
   open_subtotal = {};
+}
+
+void GroupTracker::AddGroup(const Group& group) {
+  const auto extend_group = [&](Group& target) {
+    target = {target.sum + group.sum, std::gcd(target.step, group.step)};
+  };
+  std::ranges::for_each(open_groups, extend_group);
+  if (open_subtotal.number != 0) extend_group(open_subtotal.group);
+}
+
+bool SumProfile::MayEndGroupIn(const SumProfile& other) const {
+  // Constant columns and ledgers have short or cancelling groups in every part.
+  const auto& [line_number, number, leading_group] = groups.open_subtotal;
+  const double remainder = GetMagnitude(number) - leading_group.sum.magnitude;
+  if (leading_group.sum.nonzero_count >= 2 && remainder > 0 &&
+      remainder <= (1 + kMaxRelativeRoundingError) * other.sum.magnitude)
+    return true;
+  // The subtotal below a group that starts before `other` is as large as all numbers above it there.
+  return std::ranges::any_of(other.candidates, [&](const Candidate& candidate) {
+    return std::ranges::any_of(groups.open_groups, [&](const GroupTracker::Group& group) {
+      const NumberSum group_sum = group.sum + candidate.sum_above;
+      return group_sum.nonzero_count >= 3 && group_sum.magnitude <= 1.5 * GetMagnitude(candidate.number) &&
+             IsSumOf(candidate.number, group_sum);
+    });
+  });
 }
 
 void SumProfile::AddNumber(__int128 number, uint64_t line_number, bool is_marked) {
@@ -316,6 +410,7 @@ void SumProfile::AddNumber(__int128 number, uint64_t line_number, bool is_marked
   if (number != 0 && (is_marked || IsDominant(candidate))) candidates.push_back(candidate);
   sum = sum + MakeSum(number);
   if (number != 0) groups.AddNumber(number, line_number);
+  if (number != 0 && recorded_numbers) recorded_numbers->emplace_back(number, line_number);
   step = UpdateStep(step, number);
   minima = {std::min(minima[0], {number, line_number}), std::min(minima[1], {-number, line_number})};
 }
@@ -330,6 +425,12 @@ void SumProfile::AppendProfile(const SumProfile& other, uint64_t line_offset, co
     for (auto* subtotals : {&groups.trailing_subtotals, &groups.leading_subtotals}) {
       for (GroupTracker::Subtotal& subtotal : *subtotals) subtotal.line_number += line_offset;
     }
+    groups.open_subtotal.line_number += line_offset;
+  } else if (other.recorded_numbers) {
+    for (const auto& [number, line_number] : *other.recorded_numbers)
+      groups.AddNumber(number, line_number + line_offset);
+  } else {
+    groups.AddGroup({other.sum, other.step});
   }
   sum = sum + other.sum;
   step = std::gcd(step, other.step);
@@ -360,7 +461,11 @@ uint64_t FindTotalRow(const SumProfile& profile, const MarkedRows& marked_rows, 
   if (!needs_label) finder.FindUnmarkedTotals();
   for (size_t mark = 0; mark < MarkedRows::kMarkCount; ++mark) {
     const bool is_label = mark == MarkedRows::kLabelMark;
-    if (is_label || !needs_label) finder.FindMarkedTotals(marked_rows.line_numbers[mark], is_label);
+    const bool is_mean = mark == MarkedRows::kMeanMark;
+    const std::vector<uint64_t>& line_numbers = marked_rows.line_numbers[mark];
+    if (is_label || (!needs_label && !is_mean)) finder.FindMarkedTotals(line_numbers, is_label);
+    if (!needs_label && !is_label)
+      finder.FindMarkedMeans(line_numbers, is_mean ? kMinLabeledMeanOdds : kMinUnlabeledMeanOdds);
   }
   return finder.GetFirstLine();
 }

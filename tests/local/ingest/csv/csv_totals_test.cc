@@ -94,6 +94,38 @@ TEST(CsvTotalsTest, RefusesASubtotalInALaterPartOfALargeFile) {
   ExpectRefusedTotal(north.rows, FormatTotal("North,Nord", north.cents), Group("South", 200'000).rows);
 }
 
+TEST(CsvTotalsTest, RefusesASubtotalWhoseGroupSpansSeveralParts) {
+  const Group north("North", 300'000);
+  const std::string total = FormatTotal("North,Nord", north.cents);
+  const std::string south_rows = Group("South", 200'000).rows;
+  ExpectRefusedTotal("", total, north.rows + south_rows);
+  ExpectRefusedTotal("East,a,9000000.01\nEast,Ost,9000000.01\n" + north.rows, total, south_rows);
+}
+
+TEST(CsvTotalsTest, RefusesAMarkedMeanOfAnAdjacentGroup) {
+  const Group north("North", 12);
+  const Group south("South", 15);
+  const std::string east_rows = Group("East", 10).rows;
+  for (const std::string labels : {"North,North Average", "North,Mean", "Mittelwert Nord,x"}) {
+    const std::string mean = FormatTotal(labels, (north.cents + 6) / 12);
+    ExpectRefusedTotal(north.rows, mean, south.rows);
+    ExpectRefusedTotal("", mean, north.rows + FormatTotal("South,Average", south.cents / 15) + south.rows);
+  }
+  ExpectRefusedTotal(north.rows + "North,a,0\nNorth,b,0\n", FormatTotal("North,Average", north.cents / 14),
+                     south.rows);
+  ExpectRefusedTotal(north.rows, FormatTotal("North,", north.cents / 12),
+                     south.rows + FormatTotal("South,", south.cents / 15) + east_rows);
+}
+
+TEST(CsvTotalsTest, StoresANameWithAverageThatHasTheMeanOfSimilarNumbers) {
+  const std::string rows = Group("South", 10).rows;
+  for (const std::string first_rows : {"a,SOFR,5.31\na,SONIA,5.33\na,30-Day SOFR Average,5.32\n",
+                                       "a,a,123456.78\na,b,123456.78\na,Above Average,123456.78\n",
+                                       "a,Small,100\na,Large,300\na,Average,200\n"})
+    EXPECT_THAT(ReadCsv(kColumns, fmt::format("{}{}{}", kHeader, first_rows, rows)), HasRowCount(13))
+        << first_rows;
+}
+
 TEST(CsvTotalsTest, RefusesATotalOfSmallNumbers) {
   ExpectRefusedTotal("", "Bank,Book,220\n", "a,a,10\na,b,20\na,c,30\na,d,40\na,e,50\na,f,70\n");
   ExpectRefusedTotal("", "All,,9\n", "North,a,4\nNorth,b,5\nNorth,c,0\n");

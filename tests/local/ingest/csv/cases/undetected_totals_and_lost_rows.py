@@ -81,3 +81,10 @@ def case_stray_quotes_beside_proper_quotes(federation: Federation) -> None:
     """A pair of stray quotes merges two rows, and another value of the column has a doubled quote."""
     content = HEADER + '"Alder,1.50\nBirch",2.50\n"5"" pipe",3.10\n' + ROWS
     check_row_count_or_refusal(federation, content, 15)
+
+
+def case_subtotal_above_large_group(federation: Federation) -> None:
+    """The group of the first row ends beyond the first 2 MB."""
+    rows = ROWS * 20_001
+    content = HEADER + format_row("North", 20_001 * sum(AMOUNTS)) + rows + ROWS * 7_000
+    check_row_count_or_refusal(federation, content, 324_012)
