@@ -7,6 +7,7 @@
 #include <array>
 #include <functional>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <set>
 
 #include "common/ascii.h"
@@ -120,20 +121,37 @@ void CheckExportFinished(fs::path directory) {
 
 bool IsRegularFile(const fs::path& path) { return GetFileType(path) == fs::file_type::regular; }
 
-// The files that a commit of Databricks has replaced stay in the directory until a VACUUM. Throws UserError
-// if `is_selected` holds for one.
-void CheckCommitMarker(const fs::path& marker,
-                       const std::function<bool(const fs::path&)>& is_selected = IsRegularFile) {
-  if (!marker.filename().native().starts_with("_committed_")) return;
+// The file names in a `_committed_ID` of Databricks.
+struct CommitMarker {
+  std::optional<std::set<std::string>> added_names;
+  std::set<std::string> removed_names;
+};
+
+// Another marker or an empty one lists nothing.
+CommitMarker ReadCommitMarker(const fs::path& marker) {
+  if (!marker.filename().native().starts_with("_committed_")) return {};
   InputFileStream file(marker);
   if (!file.IsOpen()) FailSourceRead(marker, {errno, std::generic_category()});
   std::string text;
   if (std::getline(file, text, '\0').bad()) FailSourceRead(marker, {errno, std::generic_category()});
-  const auto commit = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
-  if (!commit.contains("removed")) return;
-  for (const nlohmann::json& name : commit.at("removed")) {
-    if (!name.is_string()) continue;
-    const fs::path path = marker.parent_path() / name.get<std::string>();
+  if (!text.starts_with('{')) return {};
+  try {
+    const auto content = nlohmann::json::parse(text);
+    CommitMarker commit{.removed_names = content.value("removed", std::set<std::string>())};
+    if (content.contains("added")) commit.added_names = content.at("added").get<std::set<std::string>>();
+    return commit;
+  } catch (const nlohmann::json::exception&) {
+    throw UserError(
+        fmt::format("{} is truncated or corrupt; export or copy its directory again", marker.string()));
+  }
+}
+
+// The files that a commit of Databricks has replaced stay in the directory until a VACUUM. Throws UserError
+// if `is_selected` holds for one.
+void CheckCommitMarker(const fs::path& marker,
+                       const std::function<bool(const fs::path&)>& is_selected = IsRegularFile) {
+  for (const std::string& name : ReadCommitMarker(marker).removed_names) {
+    const fs::path path = marker.parent_path() / name;
     if (!is_selected(path)) continue;
     throw UserError(
         fmt::format("{} is obsolete according to {}; remove it, or export into an empty directory",
@@ -141,14 +159,56 @@ void CheckCommitMarker(const fs::path& marker,
   }
 }
 
+// The ID in the name `*-tid-ID-*` of a file of Databricks. Empty for another name.
+std::string GetTransactionId(const std::string& name) {
+  constexpr std::string_view kIdPrefix = "-tid-";
+  const size_t prefix_offset = name.find(kIdPrefix);
+  if (prefix_offset == std::string::npos) return "";
+  const size_t id_offset = prefix_offset + kIdPrefix.size();
+  return name.substr(id_offset, name.find('-', id_offset) - id_offset);
+}
+
+// Throws UserError if a commit among `markers` omits one of the selected `names` of its transaction, which a
+// failed task attempt has left, or if it adds a file that is missing and that no commit has removed.
+void CheckAddedFiles(const std::vector<fs::path>& markers, const std::vector<std::string>& names) {
+  // Such files have been renamed, or are none of Databricks.
+  if (!names.empty() &&
+      std::ranges::all_of(names, [](const std::string& name) { return GetTransactionId(name).empty(); }))
+    return;
+  std::map<fs::path, std::set<std::string>> added_names;  // by the marker's name
+  std::set<std::string> removed_names;
+  for (const fs::path& marker : markers) {
+    CommitMarker commit = ReadCommitMarker(marker);
+    removed_names.merge(commit.removed_names);
+    if (commit.added_names) added_names[marker.filename()] = std::move(*commit.added_names);
+  }
+  if (added_names.empty()) return;
+  const fs::path directory = markers[0].parent_path();
+  for (const std::string& name : names) {
+    const auto commit = added_names.find("_committed_" + GetTransactionId(name));
+    if (commit == added_names.end() || commit->second.contains(name)) continue;
+    throw UserError(
+        fmt::format("{} is not listed in {}, so a failed task attempt may have written it; remove it, or "
+                    "remove the markers "
+                    "_committed_* and _started_* if it was renamed",
+                    (directory / name).string(), commit->first.string()));
+  }
+  for (const auto& [marker_name, commit_names] : added_names) {
+    for (const std::string& name : commit_names) {
+      if (removed_names.contains(name) || IsRegularFile(directory / name)) continue;
+      throw UserError(
+          fmt::format("{} is missing, although {} lists it; copy the whole export, or remove the markers "
+                      "_committed_* and "
+                      "_started_* if it was deleted on purpose",
+                      (directory / name).string(), marker_name.string()));
+    }
+  }
+}
+
 // The files of a failed transaction of Databricks, named `*-tid-ID-*`, also stay until a VACUUM.
 void CheckTransactionCommitted(const fs::path& path) {
-  constexpr std::string_view kIdPrefix = "-tid-";
-  const std::string name = path.filename();
-  const size_t prefix_offset = name.find(kIdPrefix);
-  if (prefix_offset == std::string::npos) return;
-  const size_t id_offset = prefix_offset + kIdPrefix.size();
-  const std::string id = name.substr(id_offset, name.find('-', id_offset) - id_offset);
+  const std::string id = GetTransactionId(path.filename());
+  if (id.empty()) return;
   const fs::path directory = path.parent_path();
   if (!IsRegularFile(directory / ("_started_" + id)) || IsRegularFile(directory / ("_committed_" + id)))
     return;
@@ -188,8 +248,9 @@ void AppendFiles(const fs::path& path, std::vector<std::string>& files) {
     return;
   }
   std::vector<fs::path> markers;
-  for (const std::string& name : ListNames(path, markers)) {
-    if (name.starts_with('.')) continue;
+  std::vector<std::string> names = ListNames(path, markers);
+  std::erase_if(names, [](const std::string& name) { return name.starts_with('.'); });
+  for (const std::string& name : names) {
     if (name.find('=') == std::string::npos && GetFileType(path / name) == fs::file_type::directory) {
       throw UserError(fmt::format(
           "{} is not a file, nor a partition named COLUMN=VALUE; list the directories or files to read",
@@ -198,6 +259,7 @@ void AppendFiles(const fs::path& path, std::vector<std::string>& files) {
     AppendFiles(path / name, files);
   }
   for (const fs::path& marker : markers) CheckCommitMarker(marker);
+  CheckAddedFiles(markers, names);
 }
 
 }  // namespace
@@ -226,6 +288,7 @@ void CheckExportMarkers(const std::vector<std::string>& files) {
     ListNames(directory, markers);
     for (const fs::path& marker : markers)
       CheckCommitMarker(marker, [&](const fs::path& path) { return names.contains(path.filename()); });
+    CheckAddedFiles(markers, {names.begin(), names.end()});
   }
 }
 

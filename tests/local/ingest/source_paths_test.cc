@@ -88,5 +88,36 @@ TEST(SourcePathsTest, RefusesAFileOfAnUncommittedTransaction) {
   EXPECT_THAT(ListSourceFiles(root), ElementsAre(part));
 }
 
+TEST(SourcePathsTest, RefusesFilesThatDifferFromThoseThatACommitHasAdded) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path& root = directory.GetPath();
+  const auto expect_refusal = [&](const char* cause) {
+    const auto is_refused = ThrowsMessage<UserError>(HasSubstr(cause));
+    EXPECT_THAT([&] { ListSourceFiles(root); }, is_refused);
+    EXPECT_THAT([&] { ExpandSourcePattern(root / "*.csv"); }, is_refused);
+  };
+  WriteFileAtomically(root / "_committed_1", R"({"added":["part-0-tid-1-a.csv"],"removed":[]})");
+  const std::string commit =
+      R"({"added":["part-0-tid-2-a.csv","part-1-tid-2-a.csv"],"removed":["part-0-tid-1-a.csv"]})";
+  WriteFileAtomically(root / "_committed_2", commit);
+  WriteFileAtomically(root / "part-0-tid-2-a.csv", "");
+  expect_refusal("part-1-tid-2-a.csv is missing");
+  WriteFileAtomically(root / "part-1-tid-2-a.csv", "");
+  EXPECT_THAT(ListSourceFiles(root), testing::SizeIs(2));
+  WriteFileAtomically(root / "part-1-tid-2-b.csv", "");
+  expect_refusal("part-1-tid-2-b.csv is not listed in _committed_2");
+  EXPECT_THAT(ExpandSourcePattern(root / "*-a.csv"), testing::SizeIs(2));
+  WriteFileAtomically(root / "_committed_2", commit.substr(0, 40));
+  expect_refusal("_committed_2 is truncated");
+}
+
+TEST(SourcePathsTest, ListsARenamedFileBesideItsCommitMarker) {
+  const TemporaryDirectory directory;
+  WriteFileAtomically(directory.GetPath() / "_committed_1",
+                      R"({"added":["part-0-tid-1-a.csv"],"removed":[]})");
+  WriteFileAtomically(directory.GetPath() / "loans.csv", "");
+  EXPECT_THAT(ListSourceFiles(directory.GetPath()), ElementsAre(directory.GetPath() / "loans.csv"));
+}
+
 }  // namespace
 }  // namespace tercet
