@@ -14,8 +14,9 @@ KEYS = DATABASE_KEYS
 HAS_VERSIONS = False
 # By type, the condition of the values that DuckDB's driver, or their conversion to Parquet, would change.
 DUCKDB_LOSSY_CONDITIONS = {
-    "BIGNUM": "TRUE",  # it and BIT arrive in their internal encoding
+    "BIGNUM": "TRUE",  # it, BIT and GEOMETRY arrive in their internal encoding
     "BIT": "TRUE",
+    "GEOMETRY": "TRUE",
     # Arrow's nanoseconds overflow within this hour.
     "INTERVAL": "abs(date_part('hour', {})) >= 2562047",
     "TIME WITH TIME ZONE": "date_part('timezone', {}) <> 0",
@@ -63,8 +64,8 @@ def check_duckdb_values(database: Database, name: str, type_name: str) -> None:
     quoted_name = quote_identifier(name)
     unquoted_type = re.sub(r"'[^']*'|\"[^\"]*\"", "", type_name)  # without ENUM values and quoted field names
     for lossy_type, condition in DUCKDB_LOSSY_CONDITIONS.items():
-        # A space follows the name of a field.
-        if not re.search(rf"\b{lossy_type}($|[,)\[])", unquoted_type):
+        # A space follows the name of a field. A GEOMETRY may have a parameter.
+        if not re.search(rf"\b{lossy_type}($|[,()\[])", unquoted_type):
             continue
         # The members of a nested type are not inspected.
         condition = condition.format(quoted_name) if type_name == lossy_type else "TRUE"

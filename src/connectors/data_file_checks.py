@@ -1,6 +1,7 @@
 """The checks of a lakehouse table's data files that the worker cannot make on re-encoded rows."""
 
 from collections.abc import Collection, Iterator
+from contextlib import contextmanager
 
 import pyarrow
 import pyarrow.compute
@@ -14,6 +15,15 @@ GREGORIAN_START_MICROSECONDS = -12219292800 * 10**6  # 1582-10-15
 LOST_NANOSECONDS_MESSAGE = "has nanoseconds, which would be lost; round them"
 # For pyarrow.dataset.ParquetFileFormat. In nanoseconds, INT96 timestamps would overflow after the year 2262.
 READ_OPTIONS = {"coerce_int96_timestamp_unit": "us", "page_checksum_verification": True}
+
+
+@contextmanager
+def convert_data_errors(name: str) -> Iterator[None]:
+    """Raise UserError for invalid content of the file `name`. A failure of the store is an OSError."""
+    try:
+        yield
+    except (pyarrow.ArrowInvalid, pyarrow.ArrowTypeError, pyarrow.ArrowNotImplementedError) as error:
+        raise UserError(f"{name} cannot be read: {error}; restore or rewrite it") from error
 
 
 def check_row_count(name: str, row_count: int, expected_row_count: int | None) -> None:

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import re
 from pathlib import PurePosixPath
 from typing import Any
 from urllib.parse import quote, unquote
@@ -9,10 +10,10 @@ from urllib.parse import quote, unquote
 import pyarrow
 import pyarrow.dataset
 from deltalake import DeltaTable
-from deltalake.exceptions import DeltaProtocolError, TableNotFoundError
+from deltalake.exceptions import DeltaError, DeltaProtocolError, TableNotFoundError
 
 from connector_request import Request, Result, UserError
-from data_file_checks import READ_OPTIONS, check_data_file
+from data_file_checks import READ_OPTIONS, check_data_file, convert_data_errors
 from delta_log import check_log
 from object_store import STORE_KEYS, ObjectStore
 from parquet_output import ShardWriter
@@ -56,6 +57,13 @@ def open_table(request: Request, version: int | None) -> tuple[DeltaTable, pyarr
         dataset = table.to_pyarrow_dataset()
     except (DeltaProtocolError, TableNotFoundError) as error:
         raise UserError(f"it is not a Delta table that delta-rs can read: {error}") from error
+    except DeltaError as error:
+        # The same exception type reports failures of the store.
+        if not re.match("Kernel error: (Could not parse|Failed to parse value)", str(error)):
+            raise
+        raise UserError(
+            f"its log has an invalid value, such as a partition value: {error}; rewrite the table"
+        ) from error
     paths_hash = hashlib.sha256(json.dumps(sorted(dataset.files)).encode()).hexdigest()
     return table, dataset, json.dumps([table.version(), paths_hash])
 
@@ -124,8 +132,9 @@ def read_shard(request: Request) -> Result:
     writer = ShardWriter(request)
     data_files = list_data_files(table) if dataset.files else {}
     for path in request.select_shard(dataset.files, lambda path: path):
-        with dataset.filesystem.open_input_file(path) as file:
-            copy_data_file(writer, file, PurePosixPath(path).name, schema, *data_files[path])
+        file_name = PurePosixPath(path).name
+        with dataset.filesystem.open_input_file(path) as file, convert_data_errors(file_name):
+            copy_data_file(writer, file, file_name, schema, *data_files[path])
     if not writer.display_names:
         writer.write_file("no data files", schema, [])
     return writer.get_result()

@@ -27,7 +27,7 @@ from pyiceberg.transforms import IdentityTransform
 from pyiceberg.types import TimestampNanoType, TimestamptzNanoType
 
 from connector_request import Request, Result, UserError
-from data_file_checks import READ_OPTIONS, check_data_file, check_orc_file
+from data_file_checks import READ_OPTIONS, check_data_file, check_orc_file, convert_data_errors
 from iceberg_manifests import list_tasks
 from object_store import STORE_KEYS, ObjectStore
 from parquet_output import ShardWriter
@@ -186,20 +186,21 @@ def read_shard(request: Request) -> Result:
     tasks = list_tasks(request, table, snapshot_id)
     tasks = request.select_shard(tasks, lambda task: (task.file.file_size_in_bytes, task.file.file_path))
     for delete_file in {file for task in tasks for file in task.delete_files}:
-        check_file(table, delete_file, Schema())
+        with convert_data_errors(PurePosixPath(delete_file.file_path).name):
+            check_file(table, delete_file, Schema())
         request.worker_pipe.report_progress()
     for task in tasks:
-        calendar_marks = check_file(table, task.file, projection)
-        scan = ArrowScan(
-            table.metadata, table.io, add_partition_defaults(projection, table, task.file), AlwaysTrue()
-        )
-        # to_record_batches would return nothing until it has read the whole file.
-        batches = scan._record_batches_from_scan_tasks_and_deletes(
-            [task], _read_all_delete_files(table.io, [task])
-        )
-        writer.write_file(
-            PurePosixPath(task.file.file_path).name, schema.with_metadata(calendar_marks), batches
-        )
+        file_name = PurePosixPath(task.file.file_path).name
+        with convert_data_errors(file_name):
+            calendar_marks = check_file(table, task.file, projection)
+            scan = ArrowScan(
+                table.metadata, table.io, add_partition_defaults(projection, table, task.file), AlwaysTrue()
+            )
+            # to_record_batches would return nothing until it has read the whole file.
+            batches = scan._record_batches_from_scan_tasks_and_deletes(
+                [task], _read_all_delete_files(table.io, [task])
+            )
+            writer.write_file(file_name, schema.with_metadata(calendar_marks), batches)
     if not writer.display_names:
         writer.write_file("no data files", schema, [])
     return writer.get_result()

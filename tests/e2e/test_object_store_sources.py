@@ -345,6 +345,32 @@ def test_delta_table_with_an_empty_commit_or_a_binary_partition_is_refused(bank,
     assert "binary partition column customer" in bank.add_snapshot("binary", expected_exit_code=1)
 
 
+def test_delta_partition_value_that_cannot_be_parsed_is_a_user_error(bank, lake):
+    lake.declare_source("delta", root=bank.directory)
+    lake.run_script("""
+        import decimal
+        rows = make_rows(0, 1).append_column("rate", [[decimal.Decimal("0.05")]])
+        write_deltalake("rates", rows, partition_by="rate")""")
+    commit = bank.directory / "rates" / "_delta_log" / f"{0:020}.json"
+    commit.write_text(commit.read_text().replace('"0.05"', '"0.-5"'))  # as delta-rs writes -0.05
+    assert "its log has an invalid value" in bank.add_snapshot("rates", expected_exit_code=1)
+
+
+@pytest.mark.parametrize("kind", ["delta", "iceberg"])
+def test_data_file_that_is_not_parquet_is_a_user_error(bank, lake, kind):
+    name = f"overwritten_{kind}"
+    if kind == "delta":
+        lake.declare_source("delta", root=bank.directory)
+        lake.run_script(f'write_deltalake("{name}", make_rows(0, 3))')
+    else:
+        lake.declare_local_catalog()
+        lake.run_script(f'create_local_table("{name}", make_rows(0, 3).schema).append(make_rows(0, 3))')
+    path = next((bank.directory / name).rglob("*.parquet"))
+    path.write_bytes(bytes(path.stat().st_size))
+    error = bank.add_snapshot(name if kind == "delta" else f"local.{name}", expected_exit_code=1)
+    assert f"{path.name} cannot be read" in error
+
+
 def test_delta_table_with_an_incomplete_log_is_refused(bank, lake):
     lake.declare_source("delta", root=bank.directory)
     lake.run_script("""
