@@ -6,6 +6,6 @@
 - **Failed attempt.** Correcting the message. A job that repeats every failed command still doubled the rows.
 - **Rejected designs.** Comparing the rows of every append would read the whole table each night, and refuse tables whose rows recur, such as a currency and a fee. Refusing every append after an unconfirmed one would refuse the next night's. A mark of the unconfirmed append at the coordinator would be lost with the disk whose failure also loses the confirmation.
 - **Fix.** The segment list, which is replicated, names the latest append of each source and location. The client's last step stores a receipt at the coordinator. Without the receipt, the next append from there is refused if the table has more than a tenth of the rows of the smaller of the two (`source_appends.cc`).
-- **Remaining.** If nine tenths of the rows have changed, the source has the content of a new delivery, like a file that was exported again. The message of exit code 3 says so.
+- **Remaining.** A source in which nine tenths of the rows have changed is the subject of [bug 977](bug_977_repeated_append_of_changed_rows.md).
 - **Test.** `test_append_without_a_receipt_is_not_repeated_from_a_changed_source`, `test_failed_append_of_a_source_does_not_call_a_repetition_safe`.
 - **Cost.** One call and one small file per append from a source. After a lost confirmation or a lost state directory of the coordinator, the next such append reads the table once, and needs `--as-of` on both appends or `--allow-duplicate-files` if its rows recur.

@@ -162,6 +162,8 @@ def test_duckdb_type_is_converted_or_a_user_error(executable, tmp_path):
         ("customer", "1::VARIANT"),
         ("customer", "'00000001'::BIT"),
         ("customer", "7::BIGNUM"),
+        ("customer", "'POINT (0 0)'::GEOMETRY"),
+        ("tags", "['POINT (0 0)'::GEOMETRY('OGC:CRS84')]"),
         ("tags", "[INTERVAL 1 DAY]"),
         ("tags", "['infinity'::TIMESTAMP_S]"),
         ("duration", "INTERVAL '3000000 hours'"),
@@ -225,6 +227,7 @@ def test_append_without_a_receipt_is_not_repeated_from_a_changed_source(executab
         append_rows("other", (1, 50))
         for ids, shared_row_count in [((1, 102), 101), ((30, 60), 31), ((81, 2000), 21)]:
             assert f"error: {shared_row_count} of the" in append_rows("today", ids, expected_exit_code=1)
+        assert "within the last 12 hours" in append_rows("today", (501, 601), expected_exit_code=1)
         assert "351 rows in all" in append_rows("today", (97, 196), "--as-of=2026-01-01")
         remove_receipts()
         assert "452 rows in all" in append_rows("today", (97, 197), "--as-of=2026-01-02")

@@ -20,8 +20,10 @@ struct SourceAppend {
   std::string request_id;
   std::string business_date;
   uint64_t row_count = 0;
+  int64_t unix_seconds = 0;  // by the coordinator's clock, just before the commit
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceAppend, request_id, business_date, row_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceAppend, request_id, business_date, row_count,
+                                                unix_seconds)
 
 // Which deliveries a snapshot's rows come from. Dates are business dates, and empty if they are unknown.
 struct DeliveryHistory {

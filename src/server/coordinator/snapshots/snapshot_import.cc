@@ -189,8 +189,9 @@ class TableImporter {
   void StoreList(const BuiltSnapshot& built, const SnapshotRecord& record) {
     StoredList list{built.snapshot, ExtendHistory(request_, base_history_)};
     if (request_.is_append && !request_.source_description.empty()) {
-      list.history.source_appends[request_.source_description] = {request_.request_id, request_.business_date,
-                                                                  result_.row_count};
+      list.history.source_appends[request_.source_description] = {
+          request_.request_id, request_.business_date, result_.row_count,
+          std::chrono::system_clock::to_time_t(std::chrono::system_clock::now())};
     }
     if (!context_.federation.tables.at(request_.table).is_public)
       list.row_hash = kept_row_hash_ + SumRowHashes(built.row_hashes);

@@ -10,6 +10,9 @@
 namespace tercet {
 namespace {
 
+// It excludes the next night's append.
+constexpr std::chrono::hours kRetryWindow{12};
+
 ChecksummedStore OpenReceiptStore(const CoordinatorContext& context) {
   return ChecksummedStore(context.state_directory / "append_receipts", context.file_system);
 }
@@ -24,6 +27,12 @@ void RemoveAcknowledgedAppends(const CoordinatorContext& context, DeliveryHistor
   std::erase_if(history.source_appends, [&](const auto& entry) {
     return OpenReceiptStore(context).ReadRestorableValue(entry.second.request_id).has_value();
   });
+}
+
+bool IsWithinRetryWindow(const SourceAppend& earlier, const std::string& business_date, uint64_t row_count,
+                         std::chrono::system_clock::time_point now) {
+  return earlier.business_date == business_date && earlier.row_count > 0 && row_count > 0 &&
+         now - std::chrono::system_clock::from_time_t(earlier.unix_seconds) < kRetryWindow;
 }
 
 void CheckSourceAppendIsNew(const SnapshotImport& request, const DeliveryHistory& base_history,
@@ -41,7 +50,17 @@ void CheckSourceAppendIsNew(const SnapshotImport& request, const DeliveryHistory
   uint64_t row_count = 0;
   for (const SourceFile& file : job_request.files) row_count += file.row_count;
   const uint64_t shared_row_count = CountSharedRows(catalog, job_request, run_job);
-  if (100 * shared_row_count <= kMaxRecurringRowPercent * std::min(row_count, earlier.row_count)) return;
+  if (100 * shared_row_count <= kMaxRecurringRowPercent * std::min(row_count, earlier.row_count)) {
+    if (!IsWithinRetryWindow(earlier, request.business_date, row_count, std::chrono::system_clock::now()))
+      return;
+    throw UserError(
+        fmt::format("an append from {} has added {} rows to {} within the last {} hours, although its "
+                    "command may have failed, "
+                    "so nothing is appended. If this command repeats it, use --replace or a full load to add "
+                    "the changes since; "
+                    "if all rows are new, state --as-of or --allow-duplicate-files",
+                    request.source_description, earlier.row_count, request.table, kRetryWindow.count()));
+  }
   throw UserError(fmt::format(
       "{} of the {} rows of {} were already added to {}, so nothing is appended. The previous append from "
       "there "
