@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 #include "compiler/import/importer.h"
@@ -164,15 +165,22 @@ CompiledAnswerQuery CompileAnswerQuery(const AnswerSchema& schema, const std::st
   const AnswerSchema ordinal_schema = AddOrdinalColumns(schema);
   PublicDatabase database(FormatTimeMacros(unix_time) + FormatOrderedViews(ordinal_schema) +
                           "SET GLOBAL TimeZone = 'UTC'");
-  try {
-    return ImportAnswerQuery(database, ordinal_schema, sql, /*uses_auxiliary_joins=*/false);
-  } catch (const PostgresError& error) {
-    if (error.GetCode() != sqlstate::kFeatureNotSupported) throw;
+  const auto try_import = [&](bool uses_auxiliary_joins) -> std::optional<CompiledAnswerQuery> {
+    try {
+      return ImportAnswerQuery(database, ordinal_schema, sql, uses_auxiliary_joins);
+    } catch (const PostgresError& error) {
+      if (error.GetCode() != sqlstate::kFeatureNotSupported) throw;
+      return std::nullopt;
+    }
+  };
+  if (auto compiled = try_import(/*uses_auxiliary_joins=*/false)) return std::move(*compiled);
+  if (!CanEvaluateDirectly(database, sql))
+    return ImportAnswerQuery(database, ordinal_schema, sql, /*uses_auxiliary_joins=*/true);
+  // The auxiliary joins of a window can take quadratic time.
+  if (HasJoinWithoutWindow(database, sql)) {
+    if (auto compiled = try_import(/*uses_auxiliary_joins=*/true)) return std::move(*compiled);
   }
-  // DuckDB's own windows and UNNEST are faster than the auxiliary joins.
-  return CanEvaluateDirectly(database, sql)
-             ? MakeDirectQuery(database, sql)
-             : ImportAnswerQuery(database, ordinal_schema, sql, /*uses_auxiliary_joins=*/true);
+  return MakeDirectQuery(database, sql);
 }
 
 }  // namespace tercet::postgres

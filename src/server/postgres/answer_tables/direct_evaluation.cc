@@ -200,6 +200,11 @@ bool CanEvaluateDirectly(PublicDatabase& database, const std::string& sql) {
   return !plan.is_null() && IsAllowedPlan(plan);
 }
 
+bool HasJoinWithoutWindow(PublicDatabase& database, const std::string& sql) {
+  const json tree = ParseSingleStatement(database.SerializeSyntaxTree(sql), "statements");
+  return HasNode(tree, "type", "JOIN") && !HasNode(tree, "class", "WINDOW");
+}
+
 std::string PrepareDirectEvaluation(DuckDbConnection& connection, const std::string& sql, json syntax_tree) {
   if (!AddUtf8Checks(syntax_tree)) return fmt::format("FROM query({})", QuoteString(sql));
   // The argument is a text, a list or a struct. The lambda evaluates it once.

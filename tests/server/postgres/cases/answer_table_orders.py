@@ -75,3 +75,16 @@ def case_join_beside_excluded_group(federation: Federation) -> None:
     with open_report(federation, "SELECT id FROM loans ORDER BY id DESC") as connection:
         check_sql(connection, sql.format(""), None, [("9876543210",)])
         check_sql(connection, sql.format(", sum(0.1::DOUBLE)"), None, [("9876543210", 1.0)])
+
+
+def case_join_beside_unnest(federation: Federation) -> None:
+    """A statement with unnest of a column keeps the report's order through a join."""
+    with open_report(federation, "SELECT id FROM loans ORDER BY id DESC") as connection:
+        for from_clause in (
+            "answers.report, unnest(string_split('a,' || id, ',')) v(part)",
+            "answers.report, generate_series(id, id + 1) v(part)",
+            """(SELECT id, unnest(string_split('a,' || id, ',')) FROM answers.report)
+               LEFT JOIN (VALUES (1), (2)) s(x) ON id = x""",
+        ):
+            sql = f"SELECT string_agg(id, '') FROM {from_clause}"
+            check_sql(connection, sql, None, [("99887766554433221100",)])
