@@ -208,6 +208,8 @@ class FractionTracer {
       return drops_digits && !IsExplicitCast(cast, sql_) &&
              (HasDefaultPrecision(GetType(cast)) || !IsReferencedCast(cast, sql_));
     }
+    if (GetType(cast).at("id") == "FLOAT" && IsReferencedCast(cast, sql_))
+      return checked_casts_.type_names.contains("float");
     return (drops_digits || GetType(cast).at("id") == "FLOAT") && IsExplicitCast(cast, sql_) &&
            !rounded_arguments_.contains(&cast) &&
            checked_casts_.type_names.contains(ConvertToLowerCase(FindUnsizedTypeName(cast, sql_).GetValue()));

@@ -169,7 +169,8 @@ def case_cast_of_referenced_output(federation: Federation) -> None:
     with open_report(federation, REPORT_SQL) as connection:
         for clause in ("GROUP BY 1", "GROUP BY band", 'WHERE "band" >= 0 GROUP BY ALL'):
             check_sql(connection, sql.format("INTEGER", clause), [factor], [(0,), (1,), (2,)])
-        check_error(execute_sql(connection, sql.format("NUMERIC", "GROUP BY 1"), [factor]), "42P18")
+        for type_name in ("NUMERIC", "FLOAT"):
+            check_error(execute_sql(connection, sql.format(type_name, "GROUP BY 1"), [factor]), "42P18")
         sql = "SELECT id, trim(%b) AS k FROM answers.report {}"
         for clause in ("WHERE id = k", "GROUP BY 1, 2 HAVING id = k"):
             check_error(execute_sql(connection, sql.format(clause), ["1.5"]), "42P18")
