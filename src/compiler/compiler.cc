@@ -156,6 +156,8 @@ class BatchCompiler {
     query.disclosures = std::move(exposure.disclosures);
     std::ranges::move(DescribeRemovalByNulls(catalog_.federation, unruled_root),
                       std::back_inserter(query.disclosures));
+    std::ranges::move(DescribeRemovalByWeights(catalog_.federation, unruled_root),
+                      std::back_inserter(query.disclosures));
     for (const std::string& table : query.tables) CheckSnapshots(catalog_, table);
     const ColumnSet negative_nan_columns = FindNegativeNanColumns(imported.root);
     for (const PlanColumn& column : imported.root->columns)

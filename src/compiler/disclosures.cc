@@ -10,6 +10,7 @@
 
 #include "catalog/published_values.h"
 #include "common/text_table.h"
+#include "compiler/import/weighted_totals.h"
 #include "compiler/lineage/column_cardinality.h"
 #include "compiler/lineage/output_lineage.h"
 #include "compiler/lineage/selected_columns.h"
@@ -184,6 +185,21 @@ std::vector<std::string> ListDisclosures(const Federation& federation, const Que
   return disclosures;
 }
 
+// Whether a disclosure rule compares two totals of a last aggregate of `plan`.
+bool HasComparedTotals(const Federation& federation, const PlanPtr& plan, std::set<PlanPtr>& visited) {
+  if (!visited.insert(plan).second) return false;
+  const auto* aggregate = plan->GetIf<Aggregate>();
+  if (aggregate == nullptr) {
+    return std::ranges::any_of(
+        plan->inputs, [&](const PlanPtr& input) { return HasComparedTotals(federation, input, visited); });
+  }
+  return std::ranges::any_of(ListNodes(plan), [&](const PlanPtr& node) {
+    const auto* scan = node->GetIf<Scan>();
+    return scan != nullptr && !federation.tables.at(scan->table).disclosure_rules.empty() &&
+           !ListTotalPairs(*aggregate, plan->inputs[0], node, {}, {}, federation).empty();
+  });
+}
+
 }  // namespace
 
 std::vector<std::string> DescribeRemovalByNulls(const Federation& federation, const PlanPtr& unruled_root) {
@@ -198,7 +214,8 @@ std::vector<std::string> DescribeRemovalByNulls(const Federation& federation, co
     std::vector<AggregateCall> counts = aggregate->calls;
     std::erase_if(counts, [](const AggregateCall& call) {
       const bool sums_constant = call.function == Function::kSum && !ParseArgument(call).value;
-      return !IsCount(call) && call.function != Function::kAvg && !sums_constant;
+      return !IsCount(call) && call.function != Function::kAvg && call.function != Function::kRegrCount &&
+             !sums_constant;
     });
     if (counts.size() < 2) continue;
     Project arguments;
@@ -206,6 +223,7 @@ std::vector<std::string> DescribeRemovalByNulls(const Federation& federation, co
     ColumnId next_id = GetUnusedColumnId(node);
     for (const AggregateCall& call : counts) {
       for (const ExpressionPtr& argument : call.arguments) {
+        if (ParseSummand(argument).replaces_nulls) continue;
         arguments.expressions.push_back(argument);
         columns.push_back({next_id++, argument->type});
       }
@@ -224,6 +242,20 @@ std::vector<std::string> DescribeRemovalByNulls(const Federation& federation, co
     }
   }
   return {sentences.begin(), sentences.end()};
+}
+
+std::vector<std::string> DescribeRemovalByWeights(const Federation& federation, const PlanPtr& unruled_root) {
+  std::set<PlanPtr> visited;
+  if (!HasComparedTotals(federation, unruled_root, visited)) return {};
+  return {
+      "A row can also be removed, without a notice, if a weight or function makes one total the same "
+      "multiple "
+      "of another for most contributors, and fewer than a rule requires deviate.",
+      "A rule compares such totals in pairs. It can miss a rare weight that only three totals or a "
+      "subquery's "
+      "FILTER isolate, rare weights on both sides of the common one, a ratio that fewer than 5 rows share, "
+      "and "
+      "a rare value of a private column that is a factor."};
 }
 
 std::string DescribeDetail(const std::string& detail, const std::string& recipient) {

@@ -31,6 +31,10 @@ QueryExposure DescribeExposure(const Federation& federation, const Query& query,
 // or averages it beside another count. `unruled_root` is the plan before ApplyDisclosureRules.
 std::vector<std::string> DescribeRemovalByNulls(const Federation& federation, const PlanPtr& unruled_root);
 
+// What a disclosure rule judges of the query's weights and functions (import/weighted_totals.h), and what it
+// does not. Empty if it compares no totals.
+std::vector<std::string> DescribeRemovalByWeights(const Federation& federation, const PlanPtr& unruled_root);
+
 // The disclosure of a query that reads a hidden column. `detail` is as in QueryPlan.
 std::string DescribeDetail(const std::string& detail, const std::string& recipient);
 // The refusal of a query with that `detail` for lack of the term.
