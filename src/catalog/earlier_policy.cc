@@ -2,10 +2,23 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "common/error.h"
 
 namespace tercet {
+namespace {
+
+bool IsViewer(const Federation& federation, const std::string& table_name, const std::string& column_name,
+              const std::string& organization) {
+  const auto table = federation.tables.find(table_name);
+  return table != federation.tables.end() &&
+         std::ranges::any_of(table->second.columns, [&](const ColumnDefinition& column) {
+           return column.name == column_name && column.visible_to.contains(organization);
+         });
+}
+
+}  // namespace
 
 EarlierPolicy MakeEarlierPolicy(const Federation& federation) {
   const auto names = std::views::keys(federation.organizations);
@@ -24,9 +37,12 @@ Federation AdaptEarlierPolicy(const EarlierPolicy& earlier, const Federation& ru
   federation.computing_parties = running.computing_parties;
   federation.replacement = running.replacement;
   for (auto& [name, table] : federation.tables) {
-    for (ColumnDefinition& column : table.columns)
-      std::erase_if(column.visible_to,
-                    [&](const std::string& viewer) { return !running.organizations.contains(viewer); });
+    for (ColumnDefinition& column : table.columns) {
+      for (const std::string& viewer : std::exchange(column.visible_to, {})) {
+        const bool is_permitted = IsViewer(running, name, column.name, viewer);
+        (is_permitted ? column.visible_to : column.former_viewers).insert(viewer);
+      }
+    }
   }
   return federation;
 }

@@ -18,8 +18,8 @@ struct EarlierPolicy {
 
 EarlierPolicy MakeEarlierPolicy(const Federation& federation);
 
-// For the compiler only: `earlier` with the computing parties of `running`, and with no column visible to an
-// organization that has left. Throws UserError if `earlier` permits one of those parties no shares.
+// For the compiler only: `earlier` with the computing parties of `running`, and with each column visible only
+// to those that both policies name. Throws UserError if `earlier` permits one of those parties no shares.
 Federation AdaptEarlierPolicy(const EarlierPolicy& earlier, const Federation& running);
 
 }  // namespace tercet

@@ -58,6 +58,8 @@ struct ColumnDefinition {
   // DOUBLE: the least and the greatest absolute value other than 0.
   std::optional<std::pair<double, double>> magnitudes;
   std::set<std::string> visible_to;
+  // Of an earlier policy (earlier_policy.h): the members of its `visible_to` that the running one lacks.
+  std::set<std::string> former_viewers;
 };
 
 struct OwnerColumn {

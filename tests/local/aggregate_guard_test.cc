@@ -1,6 +1,8 @@
 // The guard of compiler/lineage/aggregate_guard.h, from SQL text to decoded answer.
 #include <gmock/gmock.h>
 
+#include "catalog/earlier_policy.h"
+#include "compiler/lineage/release_policy.h"
 #include "tests/compiler/support/reference_comparison.h"
 #include "tests/compiler/support/release_verdict.h"
 #include "tests/local/support/example_federation.h"
@@ -313,6 +315,25 @@ TEST(AggregateGuardTest, SummedFlagsBesideADistinctCountAreDetailAmongMoreThanFi
               {kDetail, five_totals + ", sum(rest) FILTER (currency = 1) FROM loans"},
               {kReleased, "SELECT " + totals + minimum}});
   CheckCases({"b"}, "owners = ['b']\n", {{kReleased, six_totals}}, /*was_accepted=*/true);
+}
+
+TEST(AggregateGuardTest, AVisibleColumnIsGuardedUnlessTheRecipientIsItsViewer) {
+  const std::string sum = "SELECT sum(loss) FROM loans";
+  const std::string maximum = "SELECT max(loss) FROM loans";
+  CheckCases({"b"}, "owners = ['b']\nvisible_to.loss = ['a']\n", {{kWithheld, sum}, {kDetail, maximum}});
+  CheckCases({"b"}, "owners = ['b']\nvisible_to.loss = ['c']\n", {{kReleased, sum}, {kReleased, maximum}});
+}
+
+TEST(AggregateGuardTest, AnEarlierPolicyKeepsTheAnswerOfAFormerViewerButSendsItNoKeys) {
+  const auto make_federation = [](const std::string& viewers) {
+    return MakeFederation("CREATE TABLE t (id INTEGER);",
+                          "[tables.t]\nowners = ['b']\nvisible_to.id = " + viewers);
+  };
+  const Federation running = make_federation("['a']");
+  const Federation adapted = AdaptEarlierPolicy(MakeEarlierPolicy(make_federation("['a', 'c']")), running);
+  EXPECT_THAT(adapted.tables.at("t").columns[0].visible_to, testing::ElementsAre("a"));
+  EXPECT_TRUE(IsHiddenColumn(running, {"t", 0}, "c"));
+  EXPECT_FALSE(IsHiddenColumn(adapted, {"t", 0}, "c"));
 }
 
 TEST(AggregateGuardTest, ASmallCellOfCountsIsHarmlessIfNoCombinationIsolatesIt) {

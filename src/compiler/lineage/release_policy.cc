@@ -11,8 +11,10 @@ namespace tercet {
 bool IsHiddenColumn(const Federation& federation, const ColumnReference& column,
                     const std::string& recipient) {
   const TableDefinition& table = federation.tables.at(column.table);
+  const ColumnDefinition& definition = table.columns[column.column];
+  // A former viewer receives no keys, but keeps the answer that was approved for it.
   return !table.is_public && !table.allow_row_level_release && table.owners != std::vector{recipient} &&
-         !table.columns[column.column].visible_to.contains(recipient);
+         !definition.visible_to.contains(recipient) && !definition.former_viewers.contains(recipient);
 }
 
 void CheckReleasePolicy(const Query& query, const std::string& recipient, const Catalog& catalog) {

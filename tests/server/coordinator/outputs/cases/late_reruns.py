@@ -1,5 +1,7 @@
 """A rerun after an outage keeps its approvals where that is safe, and blocks no policy for good."""
 
+import json
+
 import recovery
 from rerun_receipts import (
     FETCH_ARGUMENTS,
@@ -73,6 +75,10 @@ def fetch_after_replaced_files(federation: Federation, replacements: dict[str, s
     """Replaces texts in the federation file and the schema while the recipient is down."""
     submit_overflowing_batch(federation)
     commit_without_recipient(federation)
+    return replace_files_and_fetch(federation, replacements)
+
+
+def replace_files_and_fetch(federation: Federation, replacements: dict[str, str]) -> CommandResult:
     paths = [federation.state_directory / name for name in ("federation.toml", "schema.sql")]
     for old_text, new_text in replacements.items():
         texts = {path: path.read_text() for path in paths}
@@ -88,6 +94,27 @@ def case_rerun_after_replaced_files(federation: Federation) -> None:
     replacements = {"[tables.u]": 'visible_to = { id = ["e"] }\n[tables.u]'}
     check_rows(fetch_after_replaced_files(federation, replacements), [["40001"]])
     check_no_keys_were_sent(federation)
+
+
+def count_sent_bytes(federation: Federation, egress_class: str) -> int:
+    result = federation.run_command("audit", "--format=json", organization="b")
+    entries = json.loads(check_success(result, "`audit`").stdout)["egress"]
+    return sum(entry["byte_count"] for entry in entries if entry["egress_class"] == egress_class)
+
+
+def case_rerun_after_replaced_viewer(federation: Federation) -> None:
+    """A rerun under the earlier policy sends no keys to a viewer that the running policy lacks."""
+    sql = "SELECT (SELECT count(DISTINCT id) FROM t), (SELECT count(DISTINCT amount) FROM t)"
+    submit_overflowing_batch(federation, 'visible_to = { amount = ["a"] }\n', sql)
+    commit_without_recipient(federation)
+    key_bytes = count_sent_bytes(federation, "annotated_column")
+    share_bytes = count_sent_bytes(federation, "shares")
+    check_condition(key_bytes > 0, "keys in the first run", key_bytes)
+    result = replace_files_and_fetch(federation, {"amount = [ 'a' ]": "amount = [ 'e' ]"})
+    check_rows(result, [["40001", "1"]])
+    check_condition(count_sent_bytes(federation, "shares") > share_bytes, "a rerun", share_bytes)
+    total_bytes = count_sent_bytes(federation, "annotated_column")
+    check_condition(total_bytes == key_bytes, f"only the first run's {key_bytes} bytes of keys", total_bytes)
 
 
 def case_rerun_after_removed_inputs(federation: Federation) -> None:

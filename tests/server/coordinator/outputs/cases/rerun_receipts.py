@@ -8,9 +8,12 @@ ORGANIZATIONS = (*recovery.ORGANIZATIONS, "e")
 OWNERS = ("b", "c", "d")
 
 
-def submit_overflowing_batch(federation: Federation) -> str:
-    """Submits a batch for e, which waits for d/worker1. Returns the query's file."""
-    policy_file = federation.write_policy(recovery.SCHEMA, recovery.format_tables(*OWNERS), ORGANIZATIONS)
+def submit_overflowing_batch(
+    federation: Federation, table_setting: str = "", sql: str = "SELECT count(DISTINCT id) FROM t"
+) -> str:
+    """Submits `sql` for e, which waits for d/worker1. t has `table_setting`. Returns the query's file."""
+    tables = recovery.format_tables(*OWNERS).replace("[tables.u]", table_setting + "[tables.u]")
+    policy_file = federation.write_policy(recovery.SCHEMA, tables, ORGANIZATIONS)
     text = (federation.directory / policy_file).read_text()
     federation.write_file(policy_file, text.replace('recipients = ["a"]', 'recipients = ["e"]'))
     options = f"--federation {policy_file} --workers 1 --threads 2 --memory-mib 1024".split()
@@ -18,7 +21,7 @@ def submit_overflowing_batch(federation: Federation) -> str:
     federation.load_table("b", "t", recovery.COLLIDING_KEYS_SQL)
     for owner in ("c", "d"):
         federation.load_table(owner, "t", "SELECT -1 AS id, 1 AS amount")
-    query_file = recovery.write_approved_query(federation, "SELECT count(DISTINCT id) FROM t", *OWNERS)
+    query_file = recovery.write_approved_query(federation, sql, *OWNERS)
     federation.control_nodes("kill", "d/worker1")
     check_success(federation.run_command("submit", query_file, "--batch-id", "night"), "`submit`")
     return query_file
