@@ -1,8 +1,10 @@
 #include "log/repeated_rows.h"
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 #include <set>
+#include <span>
 
 #include "log/absence_rules.h"
 #include "log/approval_rules.h"
@@ -110,21 +112,40 @@ class RowComparison {
                           return HasEqualParts(run) ||
                                  run.batch->record->business_date != batch_.business_date;
                         }));
-    const auto has_pair = [&](bool ignores_tables) {
-      return std::ranges::any_of(history, [&](const QueryRun& run) {
-        return HasEqualParts(run) && HasEqualArguments(run, ignores_date_argument) &&
-               (ignores_tables || !FindChangingTable(run, is_new_date));
-      });
+    const auto has_equal_inputs = [&](const QueryRun& run) {
+      return HasEqualArguments(run, ignores_date_argument) && !FindChangingTable(run, is_new_date);
     };
-    if (has_pair(/*ignores_tables=*/false)) return {};
+    if (std::ranges::any_of(history,
+                            [&](const QueryRun& run) { return HasEqualParts(run) && has_equal_inputs(run); }))
+      return {};
     std::vector<QueryRun> runs =
         ListSubtractableRuns(state_, history, batch_, query_, owner, approval_.owner);
-    // Otherwise one run without `owner` would block every night with other controlled tables, until another
-    // owner's rows change.
-    if (!is_absent && has_pair(/*ignores_tables=*/true))
-      std::erase_if(runs,
-                    [&](const QueryRun& run) { return FindChangingTable(run, is_new_date).has_value(); });
+    // Otherwise one run without `owner` would block every night with other arguments or controlled tables,
+    // until another owner's rows change.
+    if (!is_absent && !runs.empty() && HasConsentPerAbsence(history, owner))
+      std::erase_if(runs, std::not_fn(has_equal_inputs));
     return runs;
+  }
+
+  // Whether each run of `history` without `owner` is followed by a separate run with it on new arguments or
+  // controlled tables. That run needed the consent of `owner`, which also permitted the exact pair instead.
+  bool HasConsentPerAbsence(std::span<const QueryRun> history, const std::string& owner) const {
+    size_t missing_count = 0;
+    for (size_t index = 0; index < history.size(); ++index) {
+      const QueryRun& run = history[index];
+      const BatchRecord& record = *run.batch->record;
+      if (run.GetQuery().absent_owners.contains(owner)) {
+        ++missing_count;
+      } else if (missing_count > 0 && record.compares_repeated_rows) {
+        const RowComparison comparison(state_, record, run.GetQuery(), approval_, run.batch->log_index);
+        const auto has_equal_inputs = [&](const QueryRun& earlier) {
+          return comparison.HasEqualArguments(earlier, /*is_new_date=*/true) &&
+                 !comparison.FindChangingTable(earlier, /*is_new_date=*/true);
+        };
+        if (std::ranges::none_of(history.first(index), has_equal_inputs)) --missing_count;
+      }
+    }
+    return missing_count == 0;
   }
 
   bool IsNewDate(const std::vector<QueryRun>& runs) const {
@@ -167,17 +188,28 @@ class RowComparison {
            !state_.GetSnapshots().at(version).record->IsPublic();
   }
 
-  // Whether a part that can hide a change, and that `run` did not read, has rows first delivered after `run`.
+  // Whether a part that can hide a change, and that `run` did not read, has rows that were not due for `run`.
   bool HasNewPart(const QueryRun& run) const {
-    const auto& snapshots = state_.GetSnapshots();
     for (const auto& [table, parts] : inputs_) {
       for (const auto& [owner, version] : parts) {
         if (CanHideChange(owner, version) && !FindVersion(run.batch->record->versions, table, owner) &&
-            snapshots.at(snapshots.at(version).first_equal_version).log_index > run.batch->log_index)
+            HasOnlyLaterDeliveries(version, *run.batch))
           return true;
       }
     }
     return false;
+  }
+
+  // Whether each delivery of the rows of `version` came after `batch`, or is for a later business date.
+  bool HasOnlyLaterDeliveries(uint64_t version, const LoggedBatch& batch) const {
+    const auto& snapshots = state_.GetSnapshots();
+    const uint64_t first_version = snapshots.at(version).first_equal_version;
+    const std::string& date = batch.record->business_date;
+    return std::all_of(snapshots.find(first_version), snapshots.end(), [&](const auto& entry) {
+      const LoggedSnapshot& snapshot = entry.second;
+      return snapshot.first_equal_version != first_version || snapshot.log_index > batch.log_index ||
+             (!date.empty() && snapshot.record->business_date > date);
+    });
   }
 
   // Whether `run` has equal rows in each part that both runs read, that can hide a change, and whose owner is

@@ -97,11 +97,14 @@ def case_second_pair_on_repeated_rows(federation: Federation) -> None:
     run_second_pair(federation, repeats_rows=True)
 
 
-def run_late_absence(federation: Federation, *, wipes_coordinator: bool) -> None:
+def run_late_absence(federation: Federation, *, wipes_coordinator: bool, prunes: bool = False) -> None:
     start_banks(federation)
     approve_sql(federation, TOTAL_SQL)
     check_rows(run_report(federation), [["44850"]])
     deliver_loans(federation)
+    if prunes:
+        result = federation.run_command("snapshot", "prune", "--keep-last", 1, organization="b")
+        check_condition("dropped snapshot" in result.stdout, "a dropped snapshot", result)
     if wipes_coordinator:
         federation.control_nodes("wipe", "b/coordinator")
     federation.control_nodes("restart", "b/coordinator")
@@ -120,6 +123,16 @@ def case_absence_after_restart(federation: Federation) -> None:
 def case_absence_after_lost_digests(federation: Federation) -> None:
     """It also does after the coordinator has lost its disk."""
     run_late_absence(federation, wipes_coordinator=True)
+
+
+def case_absence_after_prune(federation: Federation) -> None:
+    """It also compares a snapshot that has been pruned."""
+    run_late_absence(federation, wipes_coordinator=False, prunes=True)
+
+
+def case_absence_after_prune_and_lost_digests(federation: Federation) -> None:
+    """Even if the coordinator has then lost its disk."""
+    run_late_absence(federation, wipes_coordinator=True, prunes=True)
 
 
 def case_changed_list_with_omitted_owner(federation: Federation) -> None:
@@ -157,3 +170,24 @@ def case_changing_table_without_owner(federation: Federation) -> None:
         deliver_bank(federation, "d", f"{100 + count} + i")
         publish_watched(federation, count)
         check_rows(run_report(federation), [[str(3 * sum(range(100, 100 + count)) + count**2)]])
+
+
+def case_second_pair_by_irrelevant_change(federation: Federation) -> None:
+    """A watch list that gains a key without loans gives no second pair of answers without d's consent."""
+    start_banks(federation)
+    publish_watched(federation, 50)
+    terms = ("--allow-changing=watched", "--allow-absent=d")
+    approve_sql(federation, WATCHED_SQL, *terms, owners="bc")
+    approve_sql(federation, WATCHED_SQL, terms[0], owners="d")
+    check_rows(run_report(federation), [["18675"]])
+    approve_sql(federation, WATCHED_SQL, terms[0], owners="d")  # permits one answer without d
+    check_rows(run_report(federation, "--without=d"), [["12450"]])
+    publish_watched(federation, 100)
+    approve_sql(federation, WATCHED_SQL, *terms, owners="bc")
+    check_rows(run_report(federation, "--without=d"), [["29900"]])
+    repeat_rows(federation)
+    deliver_bank(federation, "d", "101 + i")
+    publish_watched(federation, 101)
+    check_refusal(run_report(federation), ABSENCE_REFUSAL)
+    approve_sql(federation, WATCHED_SQL, terms[0], owners="d")
+    check_rows(run_report(federation), [["44950"]])
