@@ -62,8 +62,11 @@ void RunNode(const std::filesystem::path& config_path) {
   {
     std::jthread heartbeats;
     if (!StartWithRetries([&] { heartbeats = StartEncryptionHeartbeats(config); }, signals)) return;
-    EnableStateEncryption(config_path.parent_path(), config.state_directory,
-                          [&] { return TryStartWitnessVoter(config); });
+    const auto enable_encryption = [&] {
+      EnableStateEncryption(config_path.parent_path(), config.state_directory,
+                            [&] { return TryStartWitnessVoter(config); });
+    };
+    if (!StartWithRetries(enable_encryption, signals)) return;
   }
   std::unique_ptr<Node> node;
   if (!StartWithRetries([&] { node = StartNode(config, {.owns_process = true}); }, signals)) return;
