@@ -98,18 +98,31 @@ TEST_F(SizeStatisticsTest, NoStatisticCountsTheRowsOfAChosenAmount) {
         "SELECT median(x) FROM (SELECT outstanding_amount AS x, interest_rate AS rate FROM loans) WHERE " +
         condition);
   };
-  for (const char* condition :
-       {"abs(x - 4711.13) < 0.001", "x BETWEEN 4711.125 AND 4711.135", "x >= 4711.13 AND x <= 4711.13",
-        "x > 4711 AND x < 4712", "(x - 4711.13) * (x - 4711.13) < 0.0001", "x + 1 = 4712.13",
-        "round(x) = 4711", "x % 4711.13 = 0", "x % 1000000 = 4711.13", "ln(x) > 8.4576 AND x < 4711.14",
-        "1 / (x - 4711.125) > 100", "sign(x - 4711.13) = 0", "x::VARCHAR LIKE '4711%'",
-        "rate BETWEEN 0.04711 AND 0.04712", "TRY_CAST((x - 4711.13) * 10000 AS TINYINT) IS NOT NULL",
-        "TRY(((x - 4711.13) * 10000)::TINYINT) IS NOT NULL",
-        "TRY_CAST((x - 4711.13) * 10000 AS TINYINT) > -9"})
+  for (const char* condition : {"abs(x - 4711.13) < 0.001",
+                                "x BETWEEN 4711.125 AND 4711.135",
+                                "x >= 4711.13 AND x <= 4711.13",
+                                "x > 4711 AND x < 4712",
+                                "(x - 4711.13) * (x - 4711.13) < 0.0001",
+                                "x + 1 = 4712.13",
+                                "round(x) = 4711",
+                                "x % 4711.13 = 0",
+                                "x % 1000000 = 4711.13",
+                                "ln(x) > 8.4576 AND x < 4711.14",
+                                "1 / (x - 4711.125) > 100",
+                                "sign(x - 4711.13) = 0",
+                                "x::VARCHAR LIKE '4711%'",
+                                "rate BETWEEN 0.04711 AND 0.04712",
+                                "TRY_CAST((x - 4711.13) * 10000 AS TINYINT) IS NOT NULL",
+                                "TRY(((x - 4711.13) * 10000)::TINYINT) IS NOT NULL",
+                                "TRY_CAST((x - 4711.13) * 10000 AS TINYINT) > -9",
+                                "(x - 4711.13) / 0 > 'inf'::DOUBLE",
+                                "(x - 4711.13) * 'inf'::DOUBLE > 'inf'::DOUBLE",
+                                "exp(-greatest((x - 4711.13) / 0, 0)) > 5",
+                                "ln(x / 4711.13) / (rate * 0) > 'inf'::DOUBLE"})
     EXPECT_THAT(describe_rows(condition), Not(Contains(HasSubstr("where")))) << condition;
   for (const char* condition :
        {"x > 0", "x BETWEEN 1000 AND 5000", "rate BETWEEN 0.01 AND 0.05", "x * rate > 100", "abs(x) > 1000",
-        "x > 1000 * rate", "x > 0 AND rate > 0.05"})
+        "x > 1000 * rate", "ln(x * rate) > 15", "x / 12 - 50 > 100", "x > 0 AND rate > 0.05"})
     EXPECT_THAT(describe_rows(condition), Contains(HasSubstr("where"))) << condition;
 }
 

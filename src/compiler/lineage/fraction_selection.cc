@@ -31,14 +31,19 @@ FractionShape DeriveFractionShape(const ExpressionPtr& call, size_t argument_ind
   if (shape == FractionShape::kIdentity && argument_index == 0) {
     if (IsCallOf(call, {kModulo}) && IsPowerOfTen(call->arguments[1])) return FractionShape::kRoundRemainder;
     // It is monotonic among the values of each sign.
-    if (IsCallOf(call, {kAbs})) return FractionShape::kMonotonic;
+    if (IsCallOf(call, {kAbs})) return FractionShape::kMultiple;
   }
-  const bool is_monotonic =
-      (call->kind == ExpressionKind::kCast && IsNumberType(call->type)) ||
-      IsCallOf(call, {kAdd, kSubtract, kMultiply, kGreatest, kLeast}) ||
-      (argument_index == 0 && IsCallOf(call, {kDivide, kIntegerDivide, kRound, kTrunc, kFloor, kCeil, kLn,
-                                              kLog2, kLog10, kSqrt, kExp})) ||
-      (shape == FractionShape::kIdentity && IsCallOf(call, {kDivide}));
+  // An infinite factor or a divisor of 0 turns an operand of 0 into NaN, which exceeds all other values. So
+  // the operand must not be 0 at a chosen value of the column.
+  if (IsCallOf(call, {kMultiply}) || (argument_index == 0 && IsCallOf(call, {kDivide, kIntegerDivide})))
+    return shape <= FractionShape::kMultiple ? FractionShape::kMultiple : FractionShape::kOther;
+  if (call->kind == ExpressionKind::kCast && IsNumberType(call->type) && shape <= FractionShape::kMultiple)
+    return FractionShape::kMultiple;
+  const bool is_monotonic = (call->kind == ExpressionKind::kCast && IsNumberType(call->type)) ||
+                            IsCallOf(call, {kAdd, kSubtract, kGreatest, kLeast}) ||
+                            (argument_index == 0 && IsCallOf(call, {kRound, kTrunc, kFloor, kCeil, kLn, kLog2,
+                                                                    kLog10, kSqrt, kExp})) ||
+                            (shape == FractionShape::kIdentity && IsCallOf(call, {kDivide}));
   return is_monotonic && shape <= FractionShape::kMonotonic ? FractionShape::kMonotonic
                                                             : FractionShape::kOther;
 }

@@ -1,7 +1,7 @@
 // The allow-list of the tests of a DECIMAL with a scale, or a DOUBLE, that cannot select a few of its values.
 //
 //   x > 100 AND x < 500      thresholds of the column itself that are far apart
-//   ln(x * rate) > 15        one threshold of a monotonic function, and no other test
+//   ln(x * rate) > 15        one threshold of a monotonic function of a multiple, and no other test
 //   x % 1000 = 0             a remainder by a power of ten
 //   x IS NULL      x = other.x
 #pragma once
@@ -14,8 +14,8 @@
 
 namespace tercet {
 
-// How a value depends on the column, by decreasing knowledge.
-enum class FractionShape { kIdentity, kMonotonic, kRoundRemainder, kOther };
+// How a value depends on the column, by decreasing knowledge. A kMultiple is 0 only around the column's 0.
+enum class FractionShape { kIdentity, kMultiple, kMonotonic, kRoundRemainder, kOther };
 
 // The shape of `call`, if only its argument `argument_index` reads the column, and has `shape`.
 FractionShape DeriveFractionShape(const ExpressionPtr& call, size_t argument_index, FractionShape shape);
