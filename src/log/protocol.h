@@ -76,8 +76,12 @@ struct PromiseRequest {
   // that was sent before it started.
   std::string incarnation;
   uint64_t epoch = 0;
+  // The replica must first ask the other members for entries after `last_index`, the highest of the probes.
+  bool needs_member_check = false;
+  uint64_t last_index = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PromiseRequest, incarnation, epoch)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PromiseRequest, incarnation, epoch, needs_member_check,
+                                                last_index)
 
 struct AppendRequest {
   std::string incarnation;

@@ -10,6 +10,7 @@
 #include "common/error.h"
 #include "common/threads.h"
 #include "log/deposits.h"
+#include "log/member_logs.h"
 #include "log/missed_replacement.h"
 
 namespace tercet {
@@ -111,7 +112,7 @@ nlohmann::json QueryLog::HandleRequest(const std::string& sender, const MessageT
     return summary;
   }
   if (type.name == kReadDeposits.name) return replica_.ListDeposits();
-  if (type.name == kPromiseEpoch.name) return replica_.PromiseEpoch(request);
+  if (type.name == kPromiseEpoch.name) return PromiseEpoch(request);
   if (type.name == kReadTail.name) return replica_.ReadEntries(request, replica_.GetSummary().last.index);
   if (type.name == kCertifyPosition.name) {
     const auto certificate = request.get<CommitCertificate>();
@@ -119,6 +120,26 @@ nlohmann::json QueryLog::HandleRequest(const std::string& sender, const MessageT
   }
   Check(type.name == kAppendEntries.name, "the message type does not belong to the log");
   return replica_.AppendEntries(request);
+}
+
+// Each party asks for itself, since the members refuse a replaced sequencer that has left.
+ReplicaSummary QueryLog::PromiseEpoch(const PromiseRequest& request) {
+  const auto check_member = [&](const std::optional<std::string>& member) {
+    const std::scoped_lock lock(mutex_);
+    if (member) member_with_later_entries_ = member;
+    if (!member_with_later_entries_) return;
+    throw EnvironmentError(
+        fmt::format("it waits for the standby party that {} knows, whose log is longer than the parties'; if "
+                    "this lasts, give {} the current federation file and member files, and restart it",
+                    *member_with_later_entries_, context_.GetOrganization()));
+  };
+  check_member(std::nullopt);
+  // The `last_index` of an obsolete request may precede later commits.
+  if (const ReplicaSummary summary = replica_.GetSummary(); request.needs_member_check &&
+                                                            request.incarnation == summary.incarnation &&
+                                                            request.epoch > summary.promised_epoch)
+    check_member(FindMemberWithLaterEntries(context_, request.last_index, stop_source_.get_token()));
+  return replica_.PromiseEpoch(request);
 }
 
 nlohmann::json QueryLog::HandleFormerMemberRequest(const std::string& sender, const MessageType& type,

@@ -74,6 +74,8 @@ class QueryLog {
   void ReadStore(const std::function<void(const LogStore&)>& read) const { replica_.ReadStore(read); }
 
  private:
+  // As LogReplica::PromiseEpoch, unless a member has entries that all three parties lack.
+  ReplicaSummary PromiseEpoch(const PromiseRequest& request);
   void FollowSequencer();
   FollowResponse RequestEntries(const FollowRequest& request) const;
   // Fetches, stores and applies the entries up to the sequencer's latest certificate.
@@ -108,6 +110,8 @@ class QueryLog {
   bool is_ready_ = false;
   bool has_left_ = false;
   std::atomic<bool> has_read_second_source_ = false;  // of a replacement, besides the sequencer
+  // Never reset: WatchReplacement copies those entries, and their vote or replacement restarts the services.
+  std::optional<std::string> member_with_later_entries_;
   std::string stall_reason_;
   std::chrono::steady_clock::time_point last_response_time_;
   std::unique_ptr<PartyMonitor> party_monitor_;

@@ -49,36 +49,10 @@ bool DependsOnApprovals(const Statement& statement, const std::string& owner) {
          });
 }
 
-// An organization other than the three parties that knows a standby party or a replacement, and has committed
-// entries after `last`. One that does not answer within two poll intervals is ignored.
-std::optional<std::string> FindMemberWithLaterEntries(const LogContext& context, const LogPosition& last,
-                                                      const std::stop_token& stop_token) {
-  std::vector<std::string> members;
-  for (const std::string& member : std::views::keys(context.trust_stores.front().GetCaCertificates())) {
-    if (std::ranges::count(context.parties, member) == 0) members.push_back(member);
-  }
-  const std::chrono::milliseconds timeout = 2 * context.timeouts.poll_interval;
-  const auto deadline = std::chrono::steady_clock::now() + timeout;
-  // An index beyond any log asks for the certificate alone: entries could outlast `timeout` on a slow link.
-  const FollowRequest request{.known = {.index = uint64_t{1} << 62U}};
-  std::vector<uint64_t> committed_indexes(members.size());
-  RunInParallel(members.size(), [&](size_t index) {
-    do {
-      try {
-        const FollowResponse response =
-            context.call(members[index], kReadReplacement, request, timeout, stop_token);
-        committed_indexes[index] = response.certificate.position.index;
-        return;
-      } catch (const std::runtime_error& error) {
-        spdlog::debug("event=replacement_not_read source={} cause={:?}", members[index], error.what());
-      }
-    } while (std::chrono::steady_clock::now() < deadline &&
-             SleepFor(context.timeouts.retry_interval, stop_token));
-  });
-  for (size_t index = 0; index < members.size(); ++index) {
-    if (committed_indexes[index] > last.index) return members[index];
-  }
-  return std::nullopt;
+// Two quorums have two organizations in common. If both have restarted, both may have lost their disks.
+bool MayHaveLostReplacement(const std::vector<ReplicaSummary>& probes) {
+  return std::ranges::none_of(probes, &ReplicaSummary::HasCommittedReplacement) &&
+         std::ranges::count_if(probes, &ReplicaSummary::has_reconciled) < 2;
 }
 
 }  // namespace
@@ -225,28 +199,7 @@ std::vector<ReplicaSummary> Sequencer::ProbeReplicas(const nlohmann::json& lost_
     const std::scoped_lock lock(mutex_);
     standby_party_ = standby_party;
   }
-  // All three may have lost the vote that named the standby party.
-  if (standby_party.empty() && !context_.replacement && context_.observe_replacement &&
-      std::ranges::none_of(probes, &ReplicaSummary::has_reconciled) &&
-      std::ranges::none_of(probes, &ReplicaSummary::HasCommittedReplacement)) {
-    const LogPosition last =
-        std::ranges::max(probes, {}, [](const ReplicaSummary& probe) { return probe.last.index; }).last;
-    const std::stop_token stop_token = stop_source_.get_token();
-    if (const std::optional<std::string> member = FindMemberWithLaterEntries(context_, last, stop_token)) {
-      // QueryLog::WatchReplacement copies them, and their vote or replacement restarts the services.
-      const std::string reason = fmt::format(
-          "the standby party that {} knows, whose log is longer than the parties'; if this "
-          "lasts, give {} the current federation file and member files, and restart it",
-          *member, context_.GetOrganization());
-      ReportStall(reason);
-      while (SleepFor(context_.timeouts.poll_interval, stop_token)) continue;
-      throw EnvironmentError(reason);
-    }
-  }
-  // Two quorums have two organizations in common. If both have restarted, both may have lost their disks.
-  if (standby_party.empty() || std::ranges::any_of(probes, &ReplicaSummary::HasCommittedReplacement) ||
-      std::ranges::count_if(probes, &ReplicaSummary::has_reconciled) >= 2)
-    return probes;
+  if (standby_party.empty() || !MayHaveLostReplacement(probes)) return probes;
   if (std::ranges::count(context_.parties, standby_party) > 0) {
     throw EnvironmentError(fmt::format("the fourth organization, since two of {} have restarted without it",
                                        fmt::join(context_.parties, ", ")));
@@ -258,15 +211,19 @@ std::vector<ReplicaSummary> Sequencer::ProbeReplicas(const nlohmann::json& lost_
 Sequencer::Epoch Sequencer::StartEpoch(const nlohmann::json& lost_party) {
   const std::vector<ReplicaSummary> probes = ProbeReplicas(lost_party);
   Epoch epoch{.number = std::ranges::max(probes, {}, &ReplicaSummary::promised_epoch).promised_epoch + 1};
+  const uint64_t last_index =
+      std::ranges::max(probes, {}, [](const ReplicaSummary& probe) { return probe.last.index; }).last.index;
   // The log of a coordinator that is no party has no epoch. After its copy, the epochs must still exceed
   // those of any backup, which the number of seconds since 1970 does.
-  if (epoch.number == 1 &&
-      std::ranges::any_of(probes, [](const ReplicaSummary& replica) { return replica.last.index > 0; }))
-    epoch.number = GetUnixTime();
+  if (epoch.number == 1 && last_index > 0) epoch.number = GetUnixTime();
+  // They may also have lost the vote that named the standby party.
+  const bool needs_member_check = standby_party_.empty() && !context_.replacement &&
+                                  context_.observe_replacement && MayHaveLostReplacement(probes);
   epoch.replicas.resize(probes.size());
   RunInParallel(probes.size(), [&](size_t party) {
     epoch.replicas[party] =
-        CallParty(party, kPromiseEpoch, PromiseRequest{probes[party].incarnation, epoch.number});
+        CallParty(party, kPromiseEpoch,
+                  PromiseRequest{probes[party].incarnation, epoch.number, needs_member_check, last_index});
   });
   // Every committed entry is in the longest log of the highest synced epoch, unless all three lost it.
   // A log that ends before another's certificate is an old backup, whatever its epoch.

@@ -105,6 +105,58 @@ TEST_F(ReplacementTest, RestartedStandbyDoesNotInterruptARunningLog) {
   EXPECT_EQ(*promise_count, 0);
 }
 
+// The parties lack the vote that named the standby party, and cannot copy its entries. Only party 2 can read
+// its certificate.
+class LostVoteTest : public ReplacementTest {
+ protected:
+  void RestartWithoutVote(size_t node) {
+    cluster_.WipeDisk(node);
+    cluster_.RemoveStandbyParty(node);
+    cluster_.StartNode(node);
+  }
+
+  void ExpectNoEpoch() {
+    const int initial_count = probe_count_;
+    ASSERT_TRUE(WaitUntil([&] { return probe_count_ >= initial_count + 5 || append_count_ > 0; }));
+    EXPECT_EQ(append_count_, 0);
+  }
+
+  void SetFilter() {
+    cluster_.SetFilter([this](const LogMessage& message) {
+      if (message.sender == 0 && message.receiver == 2 && message.type.name == kProbeReplica.name)
+        ++probe_count_;
+      if (message.type.name == kAppendEntries.name) ++append_count_;
+      if (message.receiver != kStandby) return Delivery::kNormal;
+      const bool reads_certificate =
+          message.type.name == kReadReplacement.name && message.request.get<FollowRequest>().known.index > 99;
+      return message.sender == 2 && reads_certificate ? Delivery::kNormal : Delivery::kDropRequest;
+    });
+  }
+
+  void TearDown() override { cluster_.SetFilter({}); }
+
+  std::atomic<int> probe_count_ = 0;
+  std::atomic<int> append_count_ = 0;
+};
+
+TEST_F(LostVoteTest, EmptyPartiesStartNoLogIfOnlyOneReachesAMember) {
+  cluster_.StopNode(0);
+  for (const size_t node : {size_t{1}, size_t{2}, kStandby})
+    ASSERT_NO_FATAL_FAILURE(RestartWithReplacement(node));
+  cluster_.AddSnapshot(kStandby, "after");
+  cluster_.StopNode(1);
+  cluster_.StopNode(2);
+  // A restart ends the appends that are in flight.
+  cluster_.StopNode(kStandby);
+  SetFilter();
+  cluster_.StartNode(kStandby);
+  for (const size_t node : {0, 1, 2}) RestartWithoutVote(node);
+  ExpectNoEpoch();
+  // Party 2 still refuses after the member has stopped.
+  cluster_.StopNode(kStandby);
+  ExpectNoEpoch();
+}
+
 TEST_F(ReplacementTest, TwoRestartedSurvivorsReplaceNobody) {
   ASSERT_TRUE(WaitUntil([&] { return GetSummary(kStandby).has_reconciled; }));
   cluster_.SetFilter([](const LogMessage&) { return Delivery::kDropRequest; });

@@ -80,3 +80,8 @@ def case_two_empty_parties_with_new_authority(federation: Federation) -> None:
 def case_empty_replaced_party(federation: Federation) -> None:
     """The replaced party's empty coordinator starts no second log with two empty parties."""
     check_two_empty_parties(federation, "abce", starts_empty_third_party=True)
+
+
+def case_empty_replaced_party_without_other_member(federation: Federation) -> None:
+    """Likewise if only the successor, which their files do not list, has the log."""
+    check_two_empty_parties(federation, "abc", starts_empty_third_party=True)

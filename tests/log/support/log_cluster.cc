@@ -35,7 +35,7 @@ void LogCluster::StartNode(size_t node) {
   std::ranges::copy(nodes_[node].added_trust_stores, std::back_inserter(context.trust_stores));
   context.has_live_workers = [this, node] { return nodes_[node].has_live_workers.load(); };
   if (replacement_timeout_ > 0ms) {
-    context.standby_party = kLogOrganizations[3];
+    if (nodes_[node].knows_standby_party) context.standby_party = kLogOrganizations[3];
     context.observe_replacement = [this, node](const PartyReplacement& replacement) {
       nodes_[node].replacement = std::make_shared<const PartyReplacement>(replacement);
     };

@@ -51,6 +51,9 @@ class LogCluster {
     nodes_[node].added_trust_stores.push_back(trust_store);
   }
 
+  // From its next start, the node runs a policy from before the vote that named the standby party.
+  void RemoveStandbyParty(size_t node) { nodes_[node].knows_standby_party = false; }
+
   void SetHasLiveWorkers(size_t node, bool has_live_workers) {
     nodes_[node].has_live_workers = has_live_workers;
   }
@@ -78,6 +81,7 @@ class LogCluster {
     std::atomic<bool> is_running = false;
     std::atomic<bool> has_live_workers = true;
     std::atomic<std::shared_ptr<const PartyReplacement>> replacement;
+    bool knows_standby_party = true;
     std::vector<TrustStore> added_trust_stores;
     std::unique_ptr<QueryLog> log;
   };
