@@ -118,6 +118,20 @@ std::string SignPosition(const Identity& identity, uint64_t epoch, const LogPosi
   return identity.Sign(FormatSignedPosition(epoch, position));
 }
 
+bool HasVerifiedSignature(const CommitCertificate& certificate, const ComputingParties& parties,
+                          std::span<const TrustStore> trust_stores) {
+  const std::string bytes = FormatSignedPosition(certificate.epoch, certificate.position);
+  for (size_t party = 0; party < parties.size(); ++party) {
+    try {
+      VerifyCoordinatorSignature(parties[party], bytes, certificate.signatures[party], trust_stores);
+      return true;
+    } catch (const UserError&) {
+      continue;
+    }
+  }
+  return false;
+}
+
 void VerifyCommitCertificate(const CommitCertificate& certificate, const ComputingParties& parties,
                              std::span<const TrustStore> trust_stores) {
   const std::string bytes = FormatSignedPosition(certificate.epoch, certificate.position);

@@ -77,6 +77,9 @@ struct CommitCertificate {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommitCertificate, epoch, position, signatures)
 
 std::string SignPosition(const Identity& identity, uint64_t epoch, const LogPosition& position);
+// Whether `trust_stores` verify the signature of at least one of `parties`.
+bool HasVerifiedSignature(const CommitCertificate& certificate, const ComputingParties& parties,
+                          std::span<const TrustStore> trust_stores);
 // Throws UserError unless each party's coordinator made its signature.
 void VerifyCommitCertificate(const CommitCertificate& certificate, const ComputingParties& parties,
                              std::span<const TrustStore> trust_stores);

@@ -179,6 +179,10 @@ void LogReplica::CommitEntries(const LogPosition& previous, std::span<const LogE
       std::ranges::count(signers, holder) > 0 ? context_.trust_stores : context_.GetCurrentTrust();
   std::vector<TrustStore> extended_authorities;
   if (entry.index > 0 && !context_.trust_stores.front().GetCaCertificates().contains(successor)) {
+    // The only signer that has the log may be the successor, which this coordinator cannot call yet. A
+    // signature under a current CA covers the chain, and with it the vote that names the successor's CA.
+    if (!holder.empty() && HasVerifiedSignature(certificate, signers, context_.GetCurrentTrust()))
+      authorities = context_.trust_stores;
     const std::scoped_lock lock(mutex_);
     if (const auto voted = FindVotedAuthority(context_, successor, store_, previous.index, entries)) {
       extended_authorities.assign(authorities.begin(), authorities.end());

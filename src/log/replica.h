@@ -34,7 +34,8 @@ class LogReplica {
 
   // The follower's side. `entries` lead from the committed position to the certificate's.
   // `holder`, if not empty, has sent `certificate` from its store, so it may predate a key rotation. Retired
-  // CAs verify it only if `holder` is one of its signers.
+  // CAs verify it only if `holder` is one of its signers, or if the policy lacks the successor and a current
+  // CA verifies another of its signatures.
   void CommitEntries(const LogPosition& previous, std::span<const LogEntry> entries,
                      const CommitCertificate& certificate, const std::string& holder = "");
 
