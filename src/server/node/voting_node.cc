@@ -116,7 +116,7 @@ class VotingNode : public Node {
   bool HasOutdatedKeys() const {
     Federation merged;
     Organization& stored = merged.organizations[config_.organization] = enforced_keys_;
-    WithdrawnKeyStore(config_.state_directory, GetSystemFileSystem()).ApplyKeys(merged);
+    WithdrawnKeyStore(config_.state_directory, GetSystemFileSystem()).ApplyIntactKeys(merged);
     return stored.ca_certificate == enforced_keys_.ca_certificate &&
            stored.revoked_certificates != enforced_keys_.revoked_certificates;
   }
@@ -250,7 +250,7 @@ class RestartableVotingNode : public Node {
 
  private:
   void StartVoter() {
-    WithdrawnKeyStore(config_.state_directory, GetSystemFileSystem()).ApplyKeys(federation_);
+    WithdrawnKeyStore(config_.state_directory, GetSystemFileSystem()).ApplyIntactKeys(federation_);
     transport_options_.trust_store = TrustStore(federation_);
     node_ = std::make_unique<VotingNode>(config_, options_, start_services_, file_federation_,
                                          federation_.organizations.at(config_.organization),

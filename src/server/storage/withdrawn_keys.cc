@@ -1,13 +1,34 @@
 #include "server/storage/withdrawn_keys.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
+
+#include <algorithm>
 
 #include "common/error.h"
 #include "log/record_json.h"
 
 namespace tercet {
 
+std::optional<Organization> ReadWithdrawnKeys(const ChecksummedStore& store, std::string_view directory_name,
+                                              const std::string& organization) {
+  if (std::ranges::count(store.ListKeys(), organization) == 0) return std::nullopt;
+  if (const std::optional<std::string> text = store.ReadRestorableValue(organization))
+    return nlohmann::json::parse(*text).get<Organization>();
+  throw UserError(fmt::format(
+      "{0}/{1}.value is corrupt or unreadable; start the other coordinator, whose copy repairs it, or "
+      "save the current member file of {1} and delete the damaged file",
+      directory_name, organization));
+}
+
 void WithdrawnKeyStore::ApplyKeys(Federation& federation) const {
+  for (auto& [name, organization] : federation.organizations) {
+    if (const std::optional<Organization> keys = ReadWithdrawnKeys(store_, "withdrawn_keys", name))
+      organization = MergeOrganizations(organization, *keys);
+  }
+}
+
+void WithdrawnKeyStore::ApplyIntactKeys(Federation& federation) const {
   for (auto& [name, organization] : federation.organizations) {
     if (const std::optional<std::string> text = store_.ReadRestorableValue(name))
       organization = MergeOrganizations(organization, nlohmann::json::parse(*text));

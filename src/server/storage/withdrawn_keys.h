@@ -9,13 +9,21 @@
 
 namespace tercet {
 
+// std::nullopt only if `store` has no file for `organization`. Throws UserError if that file is corrupt or
+// unreadable, since to ignore it could readmit a key.
+std::optional<Organization> ReadWithdrawnKeys(const ChecksummedStore& store, std::string_view directory_name,
+                                              const std::string& organization);
+
 class WithdrawnKeyStore {
  public:
   WithdrawnKeyStore(const std::filesystem::path& state_directory, FileSystem& file_system)
       : store_(state_directory / "withdrawn_keys", file_system) {}
 
   // Adds the stored revocations and retired CAs to `federation`, and replaces each CA that they retire.
+  // Throws as ReadWithdrawnKeys.
   void ApplyKeys(Federation& federation) const;
+  // Likewise, but skips damaged files. For the voter's port, through which the mirror repairs them.
+  void ApplyIntactKeys(Federation& federation) const;
   // Stores those of `federation`, to which ApplyKeys has been applied. Logs a failure of the disk.
   void StoreKeys(const Federation& federation);
 

@@ -7,6 +7,7 @@
 
 #include "catalog/ca_certificate.h"
 #include "log/record_json.h"
+#include "server/storage/withdrawn_keys.h"
 
 namespace tercet {
 namespace {
@@ -38,9 +39,8 @@ Organization MergeMirroredWithdrawals(const CoordinatorContext& context, const O
                                       const std::string& name) {
   if (context.federation.organizations.at(context.organization).standby_address.empty()) return member;
   ChecksummedStore store(context.state_directory / "former_member_keys", context.file_system);
-  const std::optional<std::string> stored_text = store.ReadRestorableValue(name);
   const Organization stored =
-      stored_text ? nlohmann::json::parse(*stored_text).get<Organization>() : Organization{.name = name};
+      ReadWithdrawnKeys(store, "former_member_keys", name).value_or(Organization{.name = name});
   const Organization withdrawn =
       MergeOrganizations(stored, {.retired_ca_certificates = member.retired_ca_certificates,
                                   .revoked_certificates = member.revoked_certificates});

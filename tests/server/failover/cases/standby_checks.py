@@ -125,8 +125,7 @@ def case_doctor_compares_passive_files(federation: Federation) -> None:
     wait_for_pair(federation)
 
 
-def case_revocation_outlasts_takeover(federation: Federation) -> None:
-    """A key stays revoked after a takeover by a coordinator whose files lack the revocation."""
+def check_revocation_after_takeover(federation: Federation, *, corrupts_stored_keys: bool) -> None:
     start_pairs(federation)
     active, passive = wait_for_pair(federation)
     directory = federation.state_directory / "b"
@@ -164,9 +163,40 @@ def case_revocation_outlasts_takeover(federation: Federation) -> None:
     federation.control_nodes("restart", passive)
     wait_for_event(active, "mirror_current", offset)
     offset = len(read_log(federation, passive))
+    if corrupts_stored_keys:
+        state_directory = tomllib.loads((federation.state_directory / f"{passive}.toml").read_text())[
+            "state_directory"
+        ]
+        keys_path = directory / state_directory / "withdrawn_keys/b.value"
+        keys_path.write_bytes(keys_path.read_bytes()[:-1])
     federation.control_nodes("kill", active)
+    if corrupts_stored_keys:
+        wait_until(
+            lambda: re.search("event=(node_started|takeover_failed)", read_log(federation, passive)[offset:]),
+            TIMEOUT_SECONDS,
+        )
+        result = federation.run_command("snapshot", "list", "--timeout=5", organization="b")
+        check_condition(result.exit_code != 0, "no service for the revoked key", result)
+        log_text = read_log(federation, passive)[offset:]
+        check_condition("withdrawn_keys/b.value is corrupt" in log_text, "the damaged file's name", log_text)
+        # The other coordinator repairs the file, and is then lost again.
+        active_offset = len(read_log(federation, active))
+        federation.control_nodes("restart", active)
+        wait_for_event(active, "mirror_current", active_offset)
+        offset = len(read_log(federation, passive))
+        federation.control_nodes("kill", active)
     wait_for_event(passive, "node_started", offset)
     check_key_is_revoked(passive)
+
+
+def case_revocation_outlasts_takeover(federation: Federation) -> None:
+    """A key stays revoked after a takeover by a coordinator whose files lack the revocation."""
+    check_revocation_after_takeover(federation, corrupts_stored_keys=False)
+
+
+def case_revocation_outlasts_corrupt_file(federation: Federation) -> None:
+    """A coordinator whose stored revocations are corrupt does not serve until the other has repaired them."""
+    check_revocation_after_takeover(federation, corrupts_stored_keys=True)
 
 
 def case_doctor_reports_missing_voters(federation: Federation) -> None:
