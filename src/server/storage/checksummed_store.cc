@@ -104,6 +104,11 @@ bool ChecksummedStore::IsLargerThan(const std::string& key, uint64_t byte_count)
   return !error && file_size > byte_count;
 }
 
+bool ChecksummedStore::IsKeyLocked(const std::string& key) const {
+  const std::scoped_lock lock(key_mutex_);
+  return locked_keys_.contains(key);
+}
+
 std::vector<std::string> ChecksummedStore::ListKeys() const {
   std::vector<std::string> keys;
   for (const std::string& name : file_system_.ListDirectory(directory_)) {

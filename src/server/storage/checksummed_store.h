@@ -32,6 +32,8 @@ class ChecksummedStore {
   std::optional<std::string> ReadRestorableValue(const std::string& key, bool* is_unreadable = nullptr) const;
   // Whether the file of `key` exists and has more than `byte_count` bytes. Does not read it.
   bool IsLargerThan(const std::string& key, uint64_t byte_count) const;
+  // Whether an operation on `key` is in progress, for which a further one would wait.
+  bool IsKeyLocked(const std::string& key) const;
   // Sorted. Does not verify the values.
   std::vector<std::string> ListKeys() const;
   void RemoveValue(const std::string& key);

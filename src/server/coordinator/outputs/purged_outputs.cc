@@ -27,16 +27,22 @@ void PurgeableStore::RemovePurgedValues(const std::function<void(const std::stri
   const std::set<std::string> purged_keys =
       log_.ReadState([](const LogState& state) { return state.GetPurgedKeys(); });
   RemoveTemporaryFiles();
+  bool is_complete = true;
   for (const std::string& key : ListKeys()) {
     // A storage key has at most one hyphen.
     const size_t offset = key.find('-');
     if (purged_keys.contains(key.substr(0, offset)) ||
         purged_keys.contains(key.substr(0, key.find('-', offset + 1)))) {
+      // A read that hangs must not delay the other removals.
+      if (IsKeyLocked(key)) {
+        is_complete = false;
+        continue;
+      }
       if (before_removal) before_removal(key);
       RemoveValue(key);
     }
   }
-  purged_count_ = purged_keys.size();
+  if (is_complete) purged_count_ = purged_keys.size();
 }
 
 void ServePurgeStates(const CoordinatorContext& context) {

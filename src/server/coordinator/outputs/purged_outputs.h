@@ -19,7 +19,7 @@ class PurgeableStore : public ChecksummedStore {
   // As WriteValue, but leaves nothing if `batch` is purged before or during the call.
   void WriteBatchValue(const LoggedBatch& batch, const std::string& key, std::string_view value);
   // Also removes temporary files. Returns at once if no batch was purged since the last call. One thread
-  // calls it. `before_removal` gets each key.
+  // calls it. `before_removal` gets each key. A value that is being read remains until a later call.
   void RemovePurgedValues(const std::function<void(const std::string&)>& before_removal = {});
 
  private:
