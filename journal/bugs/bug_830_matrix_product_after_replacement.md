@@ -10,8 +10,8 @@
 
 **Fix.** The replaced party still builds the hybrid index, and now also shares the two permutations of the tiles (`MakeTileSupplier`). They follow from the keys that it has anyway. Plans without a replacement are unchanged.
 
-**Cost.** The query waits for the replaced party, as does every query whose index only that party may build. [Bug 908](bug_908_matrix_product_without_replaced_party.md) remains.
+**Cost.** The query waits for the replaced party, as does every query whose index only that party may build. See also [bug 908](bug_908_matrix_product_without_replaced_party.md).
 
-**Changed tests.** The setup in `replanned_batch` polls for the other query's answer, since `fetch --wait` waits for the whole batch. `refused_query_fails_alone` gets its refusal from bug 908.
+**Changed tests.** The setup in `replanned_batch` polls for the other query's answer, since `fetch --wait` waits for the whole batch.
 
 **Tests.** `replanned_batch.matrix_product_keeps_its_answer`, `matrix_product_across_owners` and `MatrixAggregateTest.ReplacedPartySuppliesTheRouting`.

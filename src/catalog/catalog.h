@@ -68,6 +68,7 @@ struct Catalog {
   SizeBounds size_bounds;                                          // measured on the snapshots of `manifests`
   std::map<std::string, PublicTableStatistics> public_statistics;  // by large public table
   std::set<std::string> absent_owners;                             // see RemoveOwners
+  bool keeps_replaced_builder = false;                             // as in CompileOptions
 
   // Requires a snapshot of the public `table`, small or large.
   uint64_t CountPublicRows(const std::string& table) const;

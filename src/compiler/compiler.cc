@@ -66,6 +66,7 @@ void CheckSnapshots(const Catalog& catalog, const std::string& table_name) {
 
 Catalog MakeBatchCatalog(const Catalog& catalog, const CompileOptions& options) {
   Catalog batch_catalog = AddPublisherCopies(RemoveOwners(catalog, options.absent_owners));
+  batch_catalog.keeps_replaced_builder = options.keeps_replaced_builder;
   uint64_t& max_task_rows = batch_catalog.federation.limits.max_task_rows;
   max_task_rows = (max_task_rows + options.sort_divisor - 1) / options.sort_divisor;
   return batch_catalog;

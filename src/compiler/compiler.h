@@ -40,6 +40,9 @@ struct CompileOptions {
   std::set<std::string> earlier_queries;
   // False for a batch that was accepted before log format 5. PackAnswer still checks the real size.
   bool limits_answer_size = true;
+  // The replaced party builds indexes as it did while it was a computing party: also if it is absent, and in
+  // preference to the organizations that are no party.
+  bool keeps_replaced_builder = false;
 };
 
 // A query that is unsupported, forbidden, over the limits, or reads a table part without a snapshot gets

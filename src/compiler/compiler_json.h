@@ -9,6 +9,6 @@ namespace tercet {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QueryText, name, sql)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CompileOptions, recipient, hash_seed, fingerprint_seed, partition_rows,
                                    sort_divisor, disabled_passes, absent_owners, guarded_queries,
-                                   earlier_queries, limits_answer_size)
+                                   earlier_queries, limits_answer_size, keeps_replaced_builder)
 
 }  // namespace tercet

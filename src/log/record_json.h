@@ -47,19 +47,17 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BatchQuery, name, sql, refusal, 
                                                 absent_owners, template_id, arguments, awaited_owners,
                                                 template_sql, allows_detail, feedback_recipients,
                                                 has_few_owners)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BatchRecord, batch_id, request_hash, policy_hash, recipient,
-                                                hash_seed, versions, queries, plan_hash, business_date,
-                                                absent_owners, fingerprint_seed, sort_divisor,
-                                                partition_divisor, size_index, disk_percent, rerun_of,
-                                                rerun_queries, is_partitioned, unaffected_queries,
-                                                index_builders, counts_absent_inputs, has_replaced_party,
-                                                compares_table_parts, omitted_owners, stale_parts, build_id,
-                                                compares_repeated_rows, earlier_policy_hash)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
+    BatchRecord, batch_id, request_hash, policy_hash, recipient, hash_seed, versions, queries, plan_hash,
+    business_date, absent_owners, fingerprint_seed, sort_divisor, partition_divisor, size_index, disk_percent,
+    rerun_of, rerun_queries, is_partitioned, unaffected_queries, index_builders, counts_absent_inputs,
+    has_replaced_party, compares_table_parts, omitted_owners, stale_parts, build_id, compares_repeated_rows,
+    earlier_policy_hash, keeps_replaced_builder)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BatchAliasRecord, batch_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PublishedSize, statistic_id, tables, bound)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SizeRecord, versions, sizes, base_index, policy_hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReplanRecord, batch_id, plan_hash, is_partitioned,
-                                                index_builders, build_id)
+                                                index_builders, build_id, keeps_replaced_builder)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoredOutput, query, attempt_id, rounds,
                                                 feedback_partition_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputRecord, batch_id, outputs)

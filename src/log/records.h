@@ -215,7 +215,8 @@ struct BatchRecord {
   // The rules on absent owners compare each part of a table, per input of the recipient
   // (log/absence_rules.h).
   bool compares_table_parts = false;
-  bool has_replaced_party = false;  // its plan is for the parties after a replacement
+  bool has_replaced_party = false;      // its plan is for the parties after a replacement
+  bool keeps_replaced_builder = false;  // as in CompileOptions; only a ReplanRecord introduces it
   // The submitter's decision under the policy's LateOwnerRule. The log checks these owners' consent, and each
   // organization checks the rule before it runs the batch.
   std::set<std::string> omitted_owners;  // a subset of `absent_owners`
@@ -245,6 +246,7 @@ struct ReplanRecord {
   bool is_partitioned = false;
   std::set<std::string> index_builders;
   std::string build_id;
+  bool keeps_replaced_builder = false;
 };
 
 // The author has repeated another organization's batch, which is from now on the author's batch of that ID.

@@ -32,6 +32,7 @@ void LogState::ApplyRecord(const LogEntry& entry, const ReplanRecord& record) {
   replanned.plan_hash = record.plan_hash;
   replanned.build_id = record.build_id;
   replanned.index_builders = record.index_builders;
+  replanned.keeps_replaced_builder = record.keeps_replaced_builder;
   // An earlier output that needed no receipt needs none now.
   for (const size_t query : batch.ListQueries(QueryOutcome::Kind::kCommitted))
     batch.outcomes[query].is_received |= !replanned.is_partitioned;

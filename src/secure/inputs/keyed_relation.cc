@@ -188,7 +188,11 @@ std::optional<std::string> FindIndexBuilder(PlanAnalyzer& analyzer,
                                       federation.computing_parties.end());
   std::ranges::set_difference(std::views::keys(federation.organizations), analyzer.GetCatalog().absent_owners,
                               std::back_inserter(candidates));
-  if (federation.replacement) {  // the replaced party may never return
+  if (federation.replacement && analyzer.GetCatalog().keeps_replaced_builder) {
+    if (federation.organizations.contains(federation.replacement->replaced_party))
+      candidates.insert(candidates.begin() + std::ssize(federation.computing_parties),
+                        federation.replacement->replaced_party);
+  } else if (federation.replacement) {  // the replaced party may never return
     std::ranges::stable_partition(
         candidates, [&](const std::string& name) { return name != federation.replacement->replaced_party; });
   }

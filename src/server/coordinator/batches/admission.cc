@@ -504,9 +504,21 @@ BatchRecord DecideRerun(const CoordinatorContext& context, const LoggedBatch& or
 }  // namespace
 
 void ReplanBatch(const CoordinatorContext& context, BatchRecord batch) {
-  SetPlanClaims(context, *CompileWithWorkers(context, batch), batch);
+  const auto count_refusals = [](const BatchPlan& plan) {
+    return std::ranges::count_if(plan.queries,
+                                 [](const QueryPlan& query) { return query.refusal.has_value(); });
+  };
+  std::shared_ptr<const BatchPlan> plan = CompileWithWorkers(context, batch);
+  // An outage fails no accepted query, so one that has no other plan waits for the replaced party.
+  if (count_refusals(*plan) > 0) {
+    batch.keeps_replaced_builder = true;
+    const std::shared_ptr<const BatchPlan> fallback_plan = CompileWithWorkers(context, batch);
+    batch.keeps_replaced_builder = count_refusals(*fallback_plan) < count_refusals(*plan);
+    if (batch.keeps_replaced_builder) plan = fallback_plan;
+  }
+  SetPlanClaims(context, *plan, batch);
   context.log.CommitRecord(ReplanRecord{batch.batch_id, batch.plan_hash, batch.is_partitioned,
-                                        batch.index_builders, batch.build_id},
+                                        batch.index_builders, batch.build_id, batch.keeps_replaced_builder},
                            kLogTimeout);
 }
 

@@ -158,6 +158,7 @@ CompileInput MakeCompileInput(const CoordinatorContext& context, const BatchReco
                                  .fingerprint_seed = batch.fingerprint_seed}};
   if (!batch.earlier_policy_hash.empty()) input.catalog.earlier_policy = MakeEarlierPolicy(*policy);
   input.options.absent_owners = batch.absent_owners;
+  input.options.keeps_replaced_builder = batch.keeps_replaced_builder;
   for (const uint64_t divisor : {batch.sort_divisor, batch.partition_divisor}) {
     if (divisor == 0 || divisor > input.options.partition_rows)
       throw UserError("a divisor of the batch is out of range");

@@ -56,7 +56,9 @@ def start_with_standby(federation: Federation, schema: str, tables: str, organiz
     check_success(federation.run_command("dev", "up", *options), "`dev up`")
 
 
-def replace_party_under_matrix_product(federation: Federation, *, omits_party: bool = False) -> None:
+def replace_party_under_matrix_product(
+    federation: Federation, *, omits_party: bool = False, has_second_viewer: bool = False
+) -> None:
     """The batch `night` has a matrix product, which needs a party that sees the key, and a small query."""
     schema = "CREATE TABLE t (bank INTEGER NOT NULL, k INTEGER NOT NULL, sector INTEGER NOT NULL);"
     tables = (
@@ -67,7 +69,9 @@ def replace_party_under_matrix_product(federation: Federation, *, omits_party: b
     if omits_party:
         schema += "CREATE TABLE u (amount INTEGER);"
         tables += '[tables.u]\nowners = ["a", "c"]\n'
-    start_with_standby(federation, schema, tables, "abcd")
+    if has_second_viewer:
+        tables = tables.replace('visible_to.k = ["c"]', 'visible_to.k = ["c", "e"]')
+    start_with_standby(federation, schema, tables, "abcde" if has_second_viewer else "abcd")
     for bank, owner in enumerate("ab", 1):
         select = f"SELECT {bank} AS bank, range % 50 AS k, range % 100 AS sector FROM range(300)"
         federation.load_table(owner, "t", select, "--min-row-bound", 200_000)
@@ -86,11 +90,12 @@ def replace_party_under_matrix_product(federation: Federation, *, omits_party: b
     check_rows(federation.run_command(*fetch_arguments), [["29700"]])
 
 
-def case_refused_query_fails_alone(federation: Federation) -> None:
-    """A query that has no plan for the new parties fails, and the other query has its answer."""
-    replace_party_under_matrix_product(federation, omits_party=True)
-    result = federation.run_command("fetch", "night", "matrix", "--wait", "--format=csv")
-    check_condition(is_refusal(result, "8192 blocks") and not result.stdout, "the new plan's refusal", result)
+def case_matrix_product_with_second_viewer(federation: Federation) -> None:
+    """The replaced party routes the tiles also if an organization that is no party sees the key."""
+    replace_party_under_matrix_product(federation, has_second_viewer=True)
+    federation.control_nodes("restart", "c")
+    result = federation.run_command("fetch", "night", "matrix", "--wait", "--format=csv", timeout_seconds=300)
+    check_rows(result, [["1", "1", "0", "0", "9"]])
 
 
 def case_matrix_product_without_replaced_party(federation: Federation) -> None:
