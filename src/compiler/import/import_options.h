@@ -13,8 +13,8 @@ struct RecursiveCte;
 }  // namespace importer
 
 struct ImportOptions {
-  // The order of a subquery also breaks the ties of an ORDER BY, of an ordered call, and of arg_min, arg_max
-  // and mode. On shares, each further sort key would have a cost.
+  // The order of a subquery also breaks the ties of an ORDER BY, of a window, of an ordered call, and of
+  // arg_min, arg_max and mode. On shares, each further sort key would have a cost.
   bool breaks_ties_by_input_order = false;
   // Accepts TIMESTAMPTZ, in the time zone of the databases, and the collations of cleartext_types.h. Also
   // string_agg as a window function, and a LIMIT or OFFSET that is a subquery.

@@ -16,11 +16,13 @@
 #include "compiler/import/recursive_cte.h"
 #include "compiler/import/row_values.h"
 #include "compiler/import/set_operations.h"
+#include "compiler/import/shared_orders.h"
 #include "compiler/import/subquery_joins.h"
 #include "compiler/import/table_functions.h"
 #include "compiler/import/variable_lists.h"
 #include "plan/expression_traits.h"
 #include "plan/ordered_call.h"
+#include "plan/tie_dependence.h"
 
 namespace tercet::importer {
 namespace {
@@ -86,6 +88,11 @@ bool HaveEqualBounds(const std::optional<RangeBounds>& left, const std::optional
   return are_equal(left->start, right->start) && are_equal(left->end, right->end);
 }
 
+bool ReadsValueOfFrame(const AggregateCall& call) {
+  return call.function == Function::kLastValue || call.function == Function::kNthValue ||
+         call.function == Function::kFirstValue;
+}
+
 // Gives `window` the `order` of its input, if it has none and its one call depends on the order of the rows.
 void InheritOrder(Window& window, const std::vector<SortKey>& order) {
   auto& [call, frame] = window.calls.front();
@@ -94,9 +101,39 @@ void InheritOrder(Window& window, const std::vector<SortKey>& order) {
   if (!window.order.empty() || order.empty() || !depends_on_order) return;
   window.order = order;
   // Without an order, all rows of a partition are peers.
-  const bool reads_frame = call.function == Function::kLastValue || call.function == Function::kNthValue ||
-                           call.function == Function::kFirstValue;
-  if (frame.is_range && reads_frame) frame = {.is_range = false, .end = std::nullopt};
+  if (frame.is_range && ReadsValueOfFrame(call)) frame = {.is_range = false, .end = std::nullopt};
+}
+
+// Appends `tie_order` to the order of `window`, if its one call depends on the order of peers. A RANGE frame
+// that ends at a peer becomes a ROWS frame. Then returns the window whose call, with the result as its
+// argument, reads the result of that peer.
+std::optional<Window> OrderPeers(Window& window, const std::vector<SortKey>& tie_order) {
+  if (window.order.empty() || tie_order.empty() || !DependsOnOrderOfPeers(window.calls.front()))
+    return std::nullopt;
+  auto& [call, frame] = window.calls.front();
+  std::optional<Window> peers;
+  if (frame.is_range && ReadsValueOfFrame(call)) {
+    if (call.function == Function::kNthValue && !GetColumns(call.arguments.back()).empty())
+      return std::nullopt;
+    const std::vector<ExpressionPtr> keys = GetExpressions(Window{window.partitions, window.order});
+    const WindowFrame all_rows{.is_range = false, .end = std::nullopt};
+    if (frame.start && frame.end) {
+      window = {keys, tie_order, {{call, all_rows}}};
+      return std::nullopt;
+    }
+    frame.is_range = false;
+    const Function function = frame.start ? Function::kFirstValue : Function::kLastValue;
+    if (frame.start || frame.end) peers = Window{keys, tie_order, {{{function}, all_rows}}};
+  }
+  std::ranges::copy(tie_order, std::back_inserter(window.order));
+  return peers;
+}
+
+// Whether two rows of `relation` may agree on its order, which is not empty.
+bool CanHaveTies(PlanAnalyzer& analyzer, const Relation& relation) {
+  return relation.order_source != OrderSource::kListing &&
+         (HasPlaceholder(relation.plan) ||
+          !analyzer.IsUnique(relation.plan, GetPlainColumns(GetExpressions(Sort{relation.order}))));
 }
 
 bool IsPlainStringAggregate(const Json& call) {
@@ -200,6 +237,7 @@ void SelectFirstValue(PlanAnalyzer& analyzer, Window& window, const Relation& in
 
 PlanPtr OperatorImporter::ImportPlan(const Json& json) {
   unread_calls_ = ListUnreadCalls(json, federation_);
+  shared_orders_ = ListSharedOrders(json, unread_calls_);
   Relation result = ImportOperator(json);
   result.plan = RestoreOrder(result);
   // An answer holds a list, an INTERVAL and the like as text.
@@ -235,7 +273,13 @@ Relation OperatorImporter::ImportOperator(const Json& json, const Requirements& 
   const std::string& name = GetString(json, "type");
   if (kJoins.contains(name)) return ImportJoin(json, required);
   if (!kImporters.contains(name)) RefuseOperator(name);
-  return (this->*kImporters.at(name))(json);
+  Relation result = (this->*kImporters.at(name))(json);
+  if (shared_orders_.contains(&json) && !result.order.empty() && !HasPlaceholder(result.plan) &&
+      CanHaveTies(builder_.GetAnalyzer(), result)) {
+    result.plan = builder_.AddRowNumber(RemoveOrder(result.plan), {}, result.order);
+    result.order.push_back({MakeColumn(result.plan->columns.back())});
+  }
+  return result;
 }
 
 Relation OperatorImporter::ImportUnorderedChild(const Json& json, size_t index,
@@ -449,6 +493,7 @@ Relation OperatorImporter::ImportWindow(const Json& json) {
   const size_t domain_width =
       !domains_.empty() && HasPlaceholder(input.plan) ? domains_.back().values.size() : 0;
   std::vector<Window> sorting_windows;
+  std::map<size_t, Window> peer_windows;  // by output index
   for (const Json& call : json.at("expressions")) {
     Window window = options_.permits_cleartext_types && IsPlainStringAggregate(call)
                         ? ImportOrderedWindowCall(call, importer, input.order, options_.uses_auxiliary_joins)
@@ -458,6 +503,9 @@ Relation OperatorImporter::ImportWindow(const Json& json) {
       sorting_windows.push_back(window);
     } else if (call.value("name", "") == "any_value" && !HasGroupsOffset(call)) {
       SelectFirstValue(builder_.GetAnalyzer(), window, input);
+    }
+    if (options_.breaks_ties_by_input_order && !bounds && !HasGroupsOffset(call)) {
+      if (auto peers = OrderPeers(window, input.order)) peer_windows[result.columns.size()] = *peers;
     }
     if (!HasGroupsOffset(call)) InheritOrder(window, input.order);
     if (options_.breaks_ties_by_input_order && !input.order.empty())
@@ -494,6 +542,22 @@ Relation OperatorImporter::ImportWindow(const Json& json) {
         has_ordered_rows && has_one_order ? AppendTieOrder(first.order, input) : std::vector<SortKey>();
     if (result.order_source == OrderSource::kListing) result.order_source = OrderSource::kOrderBy;
   }
+  // The position at which a window has evaluated each row breaks the ties of the order of the result.
+  const auto ordering_group = std::ranges::find_if(groups, [&](const WindowGroup& group) {
+    const Window& window = group.window;
+    return !group.bounds && !group.counts_groups && window.partitions.size() <= domain_width &&
+           HaveEqualWindows(window, {window.partitions, result.order}) &&
+           std::ranges::any_of(window.calls, DependsOnOrderOfPeers);
+  });
+  const bool orders_by_position = !input.order.empty() && !result.order.empty() &&
+                                  ordering_group != groups.end() &&
+                                  CanHaveTies(builder_.GetAnalyzer(), result);
+  if (orders_by_position) {
+    ordering_group->window.calls.push_back({.call = {Function::kRowNumber}});
+    ordering_group->types.push_back(kBigintType);
+    ordering_group->output_indexes.push_back(result.columns.size());
+    result.columns.emplace_back();
+  }
   const PlanPtr window_input = result.plan;
   for (const WindowGroup& group : groups) {
     const bool is_joined = options_.uses_auxiliary_joins && (group.counts_groups || group.bounds) &&
@@ -508,6 +572,15 @@ Relation OperatorImporter::ImportWindow(const Json& json) {
     result.plan = outputs.plan;
     size_t column = outputs.columns.size() - group.types.size();
     for (const size_t index : group.output_indexes) result.columns[index] = outputs.columns[column++];
+  }
+  if (orders_by_position) {
+    result.order.push_back({result.columns.back()});
+    result.columns.pop_back();
+  }
+  for (auto& [index, peers] : peer_windows) {
+    peers.calls.front().call.arguments = {result.columns[index]};
+    result.plan = builder_.AddWindow(result.plan, peers, {result.columns[index]->type});
+    result.columns[index] = MakeColumn(result.plan->columns.back());
   }
   return result;
 }

@@ -67,6 +67,7 @@ class OperatorImporter {
   std::map<uint64_t, Relation> ctes_;       // by DuckDB's table index
   std::vector<CorrelationDomain> domains_;  // of the enclosing correlated subqueries, innermost last
   std::set<const Json*> unread_calls_;
+  std::set<const Json*> shared_orders_;
   size_t domain_count_ = 0;
 };
 

@@ -1,0 +1,125 @@
+#include "compiler/import/shared_orders.h"
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+
+#include "compiler/import/function_allow_list.h"
+
+namespace tercet::importer {
+namespace {
+
+// The calls, limits and answers that depend on an order.
+struct OrderReaders {
+  void AddReaders(const OrderReaders& other) {
+    count = std::min<size_t>(count + other.count, 2);
+    has_call |= other.has_call;
+  }
+
+  size_t count = 0;  // 2 stands for any larger count
+  bool has_call = false;
+};
+
+constexpr OrderReaders kOneSort{.count = 1};
+constexpr OrderReaders kOneCall{.count = 1, .has_call = true};
+
+bool AggregatesInInputOrder(const Json& call) {
+  const Function function = ResolveAggregateFunction(GetString(call, "name"));
+  return call.at("aggregate_type") != "DISTINCT" && !HasValue(call, "order_bys") &&
+         function != Function::kMode &&
+         (function == Function::kAnyValue || HasProperty(function, FunctionProperty::kDependsOnRowOrder));
+}
+
+bool HasOwnOrder(const Json& window_call) { return HasValue(window_call, "orders"); }
+
+bool InheritsInputOrder(const Json& window_call) {
+  return !HasOwnOrder(window_call) &&
+         (window_call.at("type") != "WINDOW_AGGREGATE" || window_call.at("name") == "any_value" ||
+          GetString(window_call, "start").ends_with("_ROWS") ||
+          GetString(window_call, "end").ends_with("_ROWS"));
+}
+
+// Removes what differs between the repetitions of a subquery.
+void RemoveIdentifiers(Json& json) {
+  if (!json.is_structured()) return;
+  if (json.is_object()) {
+    for (const char* key : {"alias", "query_location", "table_index", "group_index", "aggregate_index",
+                            "groupings_index", "window_index", "mark_index", "unnest_index"})
+      json.erase(key);
+  }
+  for (Json& member : json) RemoveIdentifiers(member);
+}
+
+class OrderTracer {
+ public:
+  explicit OrderTracer(const std::set<const Json*>& unread_calls) : unread_calls_(unread_calls) {}
+
+  // `readers` are those of the order of the operator `json`.
+  void TraceOperator(const Json& json, OrderReaders readers) {
+    const std::string& type = GetString(json, "type");
+    const Json& children = json.at("children");
+    if (type == "LOGICAL_CTE_REF") cte_readers_[json.at("cte_index").get<uint64_t>()].AddReaders(readers);
+    if (type == "LOGICAL_MATERIALIZED_CTE") {
+      TraceOperator(children.at(1), readers);
+      TraceOperator(children.at(0), cte_readers_[json.at("table_index").get<uint64_t>()]);
+      return;
+    }
+    const bool is_window = type == "LOGICAL_WINDOW";
+    if (type == "LOGICAL_ORDER_BY" || type == "LOGICAL_LIMIT" ||
+        (is_window && std::ranges::any_of(json.at("expressions"), HasOwnOrder))) {
+      if (readers.count > 0) orders_[&json] = readers;
+      readers = type == "LOGICAL_LIMIT" ? kOneSort : OrderReaders();
+    } else if (type == "LOGICAL_DISTINCT") {
+      readers = json.at("distinct_type") == "DISTINCT_ON" ? kOneCall : OrderReaders();
+    } else if (type == "LOGICAL_AGGREGATE_AND_GROUP_BY") {
+      readers = HasOrderedCall(json.at("expressions")) ? kOneCall : OrderReaders();
+    }
+    // Later readers follow the order in which such a window has evaluated the rows.
+    if (is_window && std::ranges::any_of(json.at("expressions"), InheritsInputOrder)) readers = kOneCall;
+    for (const Json& child : children) {
+      TraceOperator(child, readers);
+      if (type.ends_with("_JOIN") || type == "LOGICAL_CROSS_PRODUCT") readers = {};
+    }
+  }
+
+  std::set<const Json*> ListSharedOrders() const {
+    if (std::ranges::none_of(orders_ | std::views::values, &OrderReaders::has_call)) return {};
+    std::map<std::string, OrderReaders> totals;  // by operator, without its identifiers
+    std::map<const Json*, const OrderReaders*> operator_totals;
+    for (const auto& [json, readers] : orders_) {
+      Json key = *json;
+      RemoveIdentifiers(key);
+      OrderReaders& total = totals[key.dump()];
+      total.AddReaders(readers);
+      operator_totals[json] = &total;
+    }
+    std::set<const Json*> shared_orders;
+    for (const auto& [json, total] : operator_totals) {
+      if (total->count > 1 && total->has_call) shared_orders.insert(json);
+    }
+    return shared_orders;
+  }
+
+ private:
+  bool HasOrderedCall(const Json& calls) const {
+    return std::ranges::none_of(calls,
+                                [](const Json& call) { return IsSubqueryCheck(call, "count_star"); }) &&
+           std::ranges::any_of(calls, [&](const Json& call) {
+             return !unread_calls_.contains(&call) && AggregatesInInputOrder(call);
+           });
+  }
+
+  const std::set<const Json*>& unread_calls_;
+  std::map<uint64_t, OrderReaders> cte_readers_;  // by DuckDB's table index
+  std::map<const Json*, OrderReaders> orders_;
+};
+
+}  // namespace
+
+std::set<const Json*> ListSharedOrders(const Json& plan, const std::set<const Json*>& unread_calls) {
+  OrderTracer tracer(unread_calls);
+  tracer.TraceOperator(plan, kOneSort);
+  return tracer.ListSharedOrders();
+}
+
+}  // namespace tercet::importer
