@@ -87,15 +87,21 @@ std::vector<bool> MarkValueCharacters(const std::string& name, const std::vector
   const auto mark_range = [&](size_t start, size_t end) {
     for (size_t index = start; index < end; ++index) is_value[index] = true;
   };
-  const std::string delimited_name = "_" + ConvertToLowerCase(name) + "_";
-  for (const std::string& label : ListPivotLabels(tokens)) {
-    const std::string part = "_" + label + "_";
-    for (size_t start = delimited_name.find(part); start != std::string::npos;
-         start = delimited_name.find(part, start + 1))
-      mark_range(start, start + label.size());
-  }
   const auto is_alias = [&](const SqlToken& token) { return token.GetValue() == name; };
-  if (name.find('(') == std::string::npos || std::ranges::any_of(tokens, is_alias)) return is_value;
+  const bool is_expression = name.find('(') != std::string::npos && std::ranges::none_of(tokens, is_alias);
+  const std::string delimited_name = "_" + ConvertToLowerCase(name) + "_";
+  const auto is_delimiter = [&](size_t index) {
+    const std::string_view delimiters = is_expression ? "_()\"., " : "_";
+    return delimiters.find(delimited_name[index]) != std::string_view::npos;
+  };
+  for (const std::string& label : ListPivotLabels(tokens)) {
+    for (size_t start = delimited_name.find(label, 1); start != std::string::npos;
+         start = delimited_name.find(label, start + 1)) {
+      if (start + label.size() < delimited_name.size() && is_delimiter(start - 1) && is_delimiter(start + label.size()))
+        mark_range(start - 1, start - 1 + label.size());
+    }
+  }
+  if (!is_expression) return is_value;
   for (size_t start = name.find('\''); start != std::string::npos;) {
     const size_t end = name.find('\'', start + 1);
     if (end == std::string::npos) break;

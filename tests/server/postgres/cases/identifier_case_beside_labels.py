@@ -39,3 +39,14 @@ def case_group_column_of_pivot(federation: Federation) -> None:
     """Control: only the name of the grouping column changes."""
     texts = [PIVOT_SQL.format(name, "total", "") for name in ("Region", "region")]
     check_columns(federation, texts, "region, eur_total", (1, 450))
+
+
+def case_label_in_name_of_expression(federation: Federation) -> None:
+    """sum(Aa) and sum(AA) are the totals of different labels."""
+    sql = """SELECT sum("{0}") FROM (SELECT if(id < 5, 'Aa', 'AA') AS grade, amount FROM loans)
+             PIVOT (sum(amount) FOR grade IN ('{0}'))"""
+    start_loans(federation)
+    for business_date, label in zip(DATES, ("Aa", "AA"), strict=False):
+        run_report(federation, sql.format(label), business_date)
+    with open_connection(federation) as connection:
+        check_sql(connection, "SELECT #2 FROM answers.report", None, [(None,), (350,)])
