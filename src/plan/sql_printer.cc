@@ -286,7 +286,7 @@ class WindowCallPrinter {
     }
     if (IsWideSum(call)) return PrintWideWindowSum(call, frame);
     const std::string clause = PrintClause(partitions_, window_.order, frame);
-    if (call.function == Function::kStringAgg) return PrintWithOrderBy(call) + " " + clause;
+    if (call.function == Function::kStringAgg) return PrintStringAggregate(window_call, clause);
     const bool covers_partition = !frame.excludes_current_row &&
                                   ((!frame.start && !frame.end) || (frame.is_range && window_.order.empty()));
     if (call.is_reproducible && call.is_distinct && (covers_partition || (frame.is_range && !frame.start)))
@@ -377,6 +377,28 @@ class WindowCallPrinter {
 
   std::string AddColumn(const std::string& definition) {
     return GetSqlColumnName(DefineColumn(added_columns_, definition));
+  }
+
+  // DuckDB sorts each frame of a call with ORDER BY anew, which takes quadratic time. If that order only
+  // breaks the ties of the window's, a RANGE frame is a ROWS frame in it that extends to the outermost peers.
+  std::string PrintStringAggregate(const WindowCall& window_call, const std::string& clause) {
+    auto [call, frame] = window_call;
+    const std::vector<SortKey> order = DetachOrder(call);
+    const std::string window_order = PrintOrder(window_.order);
+    if (!frame.is_range || (!frame.start && !frame.end) || window_order.empty() ||
+        !PrintOrder(order).starts_with(window_order))
+      return PrintWithOrderBy(window_call.call) + " " + clause;
+    const std::string position =
+        AddColumn(fmt::format("row_number() OVER ({}{})", partitions_, PrintOrder(order)));
+    const auto print_bound = [&](bool ends_at_peer, const char* function, const char* direction) {
+      if (!ends_at_peer) return fmt::format("UNBOUNDED {}", direction);
+      const std::string peer = AddColumn(fmt::format("{} OVER ({}{})", function, partitions_, window_order));
+      return fmt::format("abs({} - {}) {}", peer, position, direction);
+    };
+    const std::string start = print_bound(frame.start.has_value(), "rank()", "PRECEDING");
+    const std::string end = print_bound(frame.end.has_value(), "count(*)", "FOLLOWING");
+    return fmt::format("{} OVER ({} ORDER BY {} ROWS BETWEEN {} AND {})", PrintWithOrderBy(call), partitions_,
+                       position, start, end);
   }
 
   // Replaces DISTINCT, with which DuckDB evaluates an ordered call anew for each row, by a filter.

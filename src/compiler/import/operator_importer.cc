@@ -143,9 +143,8 @@ bool IsPlainStringAggregate(const Json& call) {
 }
 
 // Like ImportWindowCall, for string_agg. `input_order` breaks the ties of the window's order.
-// A running RANGE frame is sorted for each row, in quadratic time, and so needs `permits_sorted_frames`.
 Window ImportOrderedWindowCall(const Json& json, const ExpressionImporter& importer,
-                               const std::vector<SortKey>& input_order, bool permits_sorted_frames) {
+                               const std::vector<SortKey>& input_order) {
   Json counting = json;
   counting["name"] = "count";
   for (const char* key : {"function_data", "arg_orders"}) counting.erase(key);
@@ -155,11 +154,7 @@ Window ImportOrderedWindowCall(const Json& json, const ExpressionImporter& impor
   call.arguments = {call.arguments.at(0),
                     MakeConstant(json.at("function_data").value("separator", ""), kVarcharType)};
   // DuckDB visits the rows of a frame in the window's order, which has no ties in a ROWS frame.
-  if (!HasValue(json, "arg_orders") && (frame.start || frame.end)) {
-    if (!frame.is_range) return window;
-    if (!permits_sorted_frames && !window.order.empty())
-      RefuseConstruct("string_agg over a RANGE frame", "use a ROWS frame");
-  }
+  if (!HasValue(json, "arg_orders") && !frame.is_range && (frame.start || frame.end)) return window;
   std::vector<SortKey> order;
   if (HasValue(json, "arg_orders")) order = importer.ImportOrder(json.at("arg_orders"));
   std::ranges::copy(window.order, std::back_inserter(order));
@@ -496,7 +491,7 @@ Relation OperatorImporter::ImportWindow(const Json& json) {
   std::map<size_t, Window> peer_windows;  // by output index
   for (const Json& call : json.at("expressions")) {
     Window window = options_.permits_cleartext_types && IsPlainStringAggregate(call)
-                        ? ImportOrderedWindowCall(call, importer, input.order, options_.uses_auxiliary_joins)
+                        ? ImportOrderedWindowCall(call, importer, input.order)
                         : ImportWindowCall(call, importer);
     const std::optional<RangeBounds> bounds = ImportRangeBounds(call, importer);
     if (window.partitions.size() > domain_width || !window.order.empty()) {

@@ -176,8 +176,7 @@ CompiledAnswerQuery CompileAnswerQuery(const AnswerSchema& schema, const std::st
   if (auto compiled = try_import(/*uses_auxiliary_joins=*/false)) return std::move(*compiled);
   if (!CanEvaluateDirectly(database, sql))
     return ImportAnswerQuery(database, ordinal_schema, sql, /*uses_auxiliary_joins=*/true);
-  // The auxiliary joins of a window can take quadratic time.
-  if (HasJoinWithoutWindow(database, sql)) {
+  if (PrefersAuxiliaryJoins(database, sql)) {
     if (auto compiled = try_import(/*uses_auxiliary_joins=*/true)) return std::move(*compiled);
   }
   return MakeDirectQuery(database, sql);

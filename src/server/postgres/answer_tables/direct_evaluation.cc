@@ -200,9 +200,19 @@ bool CanEvaluateDirectly(PublicDatabase& database, const std::string& sql) {
   return !plan.is_null() && IsAllowedPlan(plan);
 }
 
-bool HasJoinWithoutWindow(PublicDatabase& database, const std::string& sql) {
+bool PrefersAuxiliaryJoins(PublicDatabase& database, const std::string& sql) {
   const json tree = ParseSingleStatement(database.SerializeSyntaxTree(sql), "statements");
-  return HasNode(tree, "type", "JOIN") && !HasNode(tree, "class", "WINDOW");
+  const auto has_keys = [](const json* node) { return !node->at("orders").empty(); };
+  const auto has_peer_offset = [](const json* window) {
+    return std::ranges::any_of(std::array{"start", "end"}, [&](const char* bound) {
+      const std::string kind = window->at(bound);
+      return kind.starts_with("EXPR_") && !kind.ends_with("_ROWS");
+    });
+  };
+  const auto windows = ListNodes(tree, "class", "WINDOW");
+  return std::ranges::none_of(windows, has_peer_offset) &&
+         (HasNode(tree, "type", "JOIN") || std::ranges::any_of(windows, has_keys) ||
+          std::ranges::any_of(ListNodes(tree, "type", "ORDER_MODIFIER"), has_keys));
 }
 
 std::string PrepareDirectEvaluation(DuckDbConnection& connection, const std::string& sql, json syntax_tree) {
