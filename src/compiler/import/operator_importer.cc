@@ -16,7 +16,6 @@
 #include "compiler/import/recursive_cte.h"
 #include "compiler/import/row_values.h"
 #include "compiler/import/set_operations.h"
-#include "compiler/import/shared_orders.h"
 #include "compiler/import/subquery_joins.h"
 #include "compiler/import/table_functions.h"
 #include "compiler/import/variable_lists.h"
@@ -232,7 +231,7 @@ void SelectFirstValue(PlanAnalyzer& analyzer, Window& window, const Relation& in
 
 PlanPtr OperatorImporter::ImportPlan(const Json& json) {
   unread_calls_ = ListUnreadCalls(json, federation_);
-  shared_orders_ = ListSharedOrders(json, unread_calls_);
+  shared_orders_ = ListSharedOrders(json, federation_, unread_calls_);
   Relation result = ImportOperator(json);
   result.plan = RestoreOrder(result);
   // An answer holds a list, an INTERVAL and the like as text.
@@ -270,10 +269,8 @@ Relation OperatorImporter::ImportOperator(const Json& json, const Requirements& 
   if (!kImporters.contains(name)) RefuseOperator(name);
   Relation result = (this->*kImporters.at(name))(json);
   if (shared_orders_.contains(&json) && !result.order.empty() && !HasPlaceholder(result.plan) &&
-      CanHaveTies(builder_.GetAnalyzer(), result)) {
-    result.plan = builder_.AddRowNumber(RemoveOrder(result.plan), {}, result.order);
-    result.order.push_back({MakeColumn(result.plan->columns.back())});
-  }
+      CanHaveTies(builder_.GetAnalyzer(), result))
+    BreakSharedTies(builder_, shared_orders_.at(&json), result);
   return result;
 }
 

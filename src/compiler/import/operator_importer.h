@@ -7,6 +7,7 @@
 #include "compiler/import/correlation.h"
 #include "compiler/import/expression_importer.h"
 #include "compiler/import/import_options.h"
+#include "compiler/import/shared_orders.h"
 
 namespace tercet::importer {
 
@@ -67,7 +68,7 @@ class OperatorImporter {
   std::map<uint64_t, Relation> ctes_;       // by DuckDB's table index
   std::vector<CorrelationDomain> domains_;  // of the enclosing correlated subqueries, innermost last
   std::set<const Json*> unread_calls_;
-  std::set<const Json*> shared_orders_;
+  std::map<const Json*, SharedOrder> shared_orders_;
   size_t domain_count_ = 0;
 };
 

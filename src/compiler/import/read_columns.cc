@@ -6,8 +6,8 @@
 namespace tercet::importer {
 namespace {
 
-// The table columns and aggregate calls from which a value is computed.
-using Sources = std::set<std::variant<ColumnReference, const Json*>>;
+// The table columns, aggregate calls and traced outputs from which a value is computed.
+using Sources = std::set<std::variant<ColumnReference, const Json*, OperatorOutput>>;
 // Those of each output of an operator.
 using OutputSources = std::vector<Sources>;
 
@@ -63,8 +63,25 @@ class ReadColumnTracer {
     return std::move(calls_);
   }
 
+  std::set<OperatorOutput> TraceReadOutputs(const Json& plan, const std::set<const Json*>& operators) {
+    traced_operators_ = operators;
+    MarkOutputs(TraceOperator(plan));
+    std::set<OperatorOutput> outputs;
+    for (const auto& source : read_sources_) {
+      if (const auto* output = std::get_if<OperatorOutput>(&source)) outputs.insert(*output);
+    }
+    return outputs;
+  }
+
  private:
   OutputSources TraceOperator(const Json& json) {
+    OutputSources outputs = TraceOutputs(json);
+    if (!traced_operators_.contains(&json)) return outputs;
+    for (size_t index = 0; index < outputs.size(); ++index) outputs[index].emplace(OperatorOutput(&json, index));
+    return outputs;
+  }
+
+  OutputSources TraceOutputs(const Json& json) {
     const std::string& type = GetString(json, "type");
     if (type == "LOGICAL_MATERIALIZED_CTE") {
       ctes_[json.at("table_index").get<uint64_t>()] = TraceOperator(json.at("children").at(0));
@@ -187,6 +204,7 @@ class ReadColumnTracer {
   std::map<uint64_t, OutputSources> ctes_;  // by DuckDB's table index
   Sources read_sources_;
   std::set<const Json*> calls_;
+  std::set<const Json*> traced_operators_;
   ScannedColumns columns_;
 };
 
@@ -198,6 +216,11 @@ ScannedColumns ListReadColumns(const Json& plan, const Federation& federation) {
 
 std::set<const Json*> ListUnreadCalls(const Json& plan, const Federation& federation) {
   return ReadColumnTracer(federation).TraceUnreadCalls(plan);
+}
+
+std::set<OperatorOutput> ListReadOutputs(const Json& plan, const Federation& federation,
+                                         const std::set<const Json*>& operators) {
+  return ReadColumnTracer(federation).TraceReadOutputs(plan, operators);
 }
 
 }  // namespace tercet::importer

@@ -15,4 +15,11 @@ ScannedColumns ListReadColumns(const Json& plan, const Federation& federation);
 // subquery, is not among them.
 std::set<const Json*> ListUnreadCalls(const Json& plan, const Federation& federation);
 
+// An operator and the index of one of its outputs.
+using OperatorOutput = std::pair<const Json*, size_t>;
+
+// The outputs of `operators`, which are in `plan`, that can affect the answer.
+std::set<OperatorOutput> ListReadOutputs(const Json& plan, const Federation& federation,
+                                         const std::set<const Json*>& operators);
+
 }  // namespace tercet::importer

@@ -5,6 +5,10 @@
 #include <ranges>
 
 #include "compiler/import/function_allow_list.h"
+#include "compiler/import/ordering.h"
+#include "compiler/import/read_columns.h"
+#include "plan/plan_rewriting.h"
+#include "plan/tie_dependence.h"
 
 namespace tercet::importer {
 namespace {
@@ -14,13 +18,14 @@ struct OrderReaders {
   void AddReaders(const OrderReaders& other) {
     count = std::min<size_t>(count + other.count, 2);
     has_call |= other.has_call;
+    has_answer |= other.has_answer;
   }
 
   size_t count = 0;  // 2 stands for any larger count
   bool has_call = false;
+  bool has_answer = false;
 };
 
-constexpr OrderReaders kOneSort{.count = 1};
 constexpr OrderReaders kOneCall{.count = 1, .has_call = true};
 
 bool AggregatesInInputOrder(const Json& call) {
@@ -68,34 +73,38 @@ class OrderTracer {
     if (type == "LOGICAL_ORDER_BY" || type == "LOGICAL_LIMIT" ||
         (is_window && std::ranges::any_of(json.at("expressions"), HasOwnOrder))) {
       if (readers.count > 0) orders_[&json] = readers;
-      readers = type == "LOGICAL_LIMIT" ? kOneSort : OrderReaders();
+      readers = type == "LOGICAL_LIMIT" ? OrderReaders{.count = 1, .has_answer = readers.has_answer} : OrderReaders();
     } else if (type == "LOGICAL_DISTINCT") {
       readers = json.at("distinct_type") == "DISTINCT_ON" ? kOneCall : OrderReaders();
     } else if (type == "LOGICAL_AGGREGATE_AND_GROUP_BY") {
       readers = HasOrderedCall(json.at("expressions")) ? kOneCall : OrderReaders();
     }
     // Later readers follow the order in which such a window has evaluated the rows.
-    if (is_window && std::ranges::any_of(json.at("expressions"), InheritsInputOrder)) readers = kOneCall;
+    if (is_window && std::ranges::any_of(json.at("expressions"), InheritsInputOrder))
+      readers = {.count = 1, .has_call = true, .has_answer = readers.has_answer};
     for (const Json& child : children) {
       TraceOperator(child, readers);
       if (type.ends_with("_JOIN") || type == "LOGICAL_CROSS_PRODUCT") readers = {};
     }
   }
 
-  std::set<const Json*> ListSharedOrders() const {
+  std::map<const Json*, SharedOrder> ListSharedOrders(const Json& plan, const Federation& federation) const {
     if (std::ranges::none_of(orders_ | std::views::values, &OrderReaders::has_call)) return {};
-    std::map<std::string, OrderReaders> totals;  // by operator, without its identifiers
-    std::map<const Json*, const OrderReaders*> operator_totals;
-    for (const auto& [json, readers] : orders_) {
+    std::map<std::string, std::set<const Json*>> repetitions;  // by operator, without its identifiers
+    for (const Json* json : orders_ | std::views::keys) {
       Json key = *json;
       RemoveIdentifiers(key);
-      OrderReaders& total = totals[key.dump()];
-      total.AddReaders(readers);
-      operator_totals[json] = &total;
+      repetitions[key.dump()].insert(json);
     }
-    std::set<const Json*> shared_orders;
-    for (const auto& [json, total] : operator_totals) {
-      if (total->count > 1 && total->has_call) shared_orders.insert(json);
+    std::map<const Json*, SharedOrder> shared_orders;
+    for (const std::set<const Json*>& operators : repetitions | std::views::values) {
+      OrderReaders readers;
+      for (const Json* json : operators) readers.AddReaders(orders_.at(json));
+      if (readers.count < 2 || !readers.has_call) continue;
+      SharedOrder shared{.orders_answer = readers.has_answer};
+      for (const auto& [json, index] : ListReadOutputs(plan, federation, operators))
+        shared.read_outputs.insert(index);
+      for (const Json* json : operators) shared_orders[json] = shared;
     }
     return shared_orders;
   }
@@ -116,10 +125,36 @@ class OrderTracer {
 
 }  // namespace
 
-std::set<const Json*> ListSharedOrders(const Json& plan, const std::set<const Json*>& unread_calls) {
+std::map<const Json*, SharedOrder> ListSharedOrders(const Json& plan, const Federation& federation,
+                                                    const std::set<const Json*>& unread_calls) {
   OrderTracer tracer(unread_calls);
-  tracer.TraceOperator(plan, kOneSort);
-  return tracer.ListSharedOrders();
+  tracer.TraceOperator(plan, {.count = 1, .has_answer = true});
+  return tracer.ListSharedOrders(plan, federation);
+}
+
+void BreakSharedTies(PlanBuilder& builder, const SharedOrder& shared, Relation& relation) {
+  const PlanPtr rows = RemoveOrder(relation.plan);
+  // The answer must not be sorted by a column that it omits. UnifyRepeatedSubplans gives all copies of this
+  // window one result.
+  if (shared.orders_answer) {
+    relation.plan = builder.AddRowNumber(rows, {}, relation.order);
+    relation.order.push_back({MakeColumn(relation.plan->columns.back())});
+    return;
+  }
+  ColumnSet read_columns;
+  for (const size_t index : shared.read_outputs) {
+    if (index < relation.columns.size() && relation.columns[index] != nullptr)
+      read_columns.merge(GetColumns(relation.columns[index]));
+  }
+  std::vector<PlanColumn> columns = ListTieBreakers(builder.GetAnalyzer(), rows);
+  std::ranges::copy_if(rows->columns, std::back_inserter(columns),
+                       [](const PlanColumn& column) { return column.type.kind == TypeKind::kOther; });
+  std::vector<ExpressionPtr> tie_breakers;
+  for (const PlanColumn& column : columns) {
+    if (read_columns.contains(column.id)) tie_breakers.push_back(MakeTieBreaker(MakeColumn(column)));
+  }
+  relation.order = BreakTies(builder.GetAnalyzer(), rows, relation.order, tie_breakers);
+  relation.plan = MakeNode(Sort{relation.order}, {rows}, rows->columns);
 }
 
 }  // namespace tercet::importer

@@ -112,3 +112,13 @@ def case_readers_of_repeated_subquery(federation: Federation) -> None:
     sql = f"SELECT (SELECT first(amount) FROM {subquery}), (SELECT id FROM {subquery} LIMIT 1)"
     rows, _ = run_with_reference(federation, sql)
     check_condition(int(rows[0][0]) == int(rows[0][1]) * 37 % 101, "the values of one row", rows)
+
+
+def case_answer_and_call_on_one_cte(federation: Federation) -> None:
+    """The answer starts with the row of a CTE with ties that a call selects, with or without a LIMIT in it."""
+    sql = """WITH sorted AS (SELECT * FROM postings WHERE id > 0 ORDER BY day),
+                  limited AS (SELECT * FROM sorted LIMIT 4)
+             SELECT id, (SELECT first(amount) FROM sorted), (SELECT last(name) FROM limited) FROM limited"""
+    rows, _ = run_with_reference(federation, sql)
+    expected_values = [str(int(rows[0][0]) * 37 % 101), f"n{int(rows[-1][0]) * 5 % 12}"]
+    check_condition(rows[0][1:] == expected_values, expected_values, rows)
