@@ -77,7 +77,8 @@ class ReadColumnTracer {
   OutputSources TraceOperator(const Json& json) {
     OutputSources outputs = TraceOutputs(json);
     if (!traced_operators_.contains(&json)) return outputs;
-    for (size_t index = 0; index < outputs.size(); ++index) outputs[index].emplace(OperatorOutput(&json, index));
+    for (size_t index = 0; index < outputs.size(); ++index)
+      outputs[index].emplace(OperatorOutput(&json, index));
     return outputs;
   }
 

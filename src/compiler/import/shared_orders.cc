@@ -73,7 +73,8 @@ class OrderTracer {
     if (type == "LOGICAL_ORDER_BY" || type == "LOGICAL_LIMIT" ||
         (is_window && std::ranges::any_of(json.at("expressions"), HasOwnOrder))) {
       if (readers.count > 0) orders_[&json] = readers;
-      readers = type == "LOGICAL_LIMIT" ? OrderReaders{.count = 1, .has_answer = readers.has_answer} : OrderReaders();
+      readers = type == "LOGICAL_LIMIT" ? OrderReaders{.count = 1, .has_answer = readers.has_answer}
+                                        : OrderReaders();
     } else if (type == "LOGICAL_DISTINCT") {
       readers = json.at("distinct_type") == "DISTINCT_ON" ? kOneCall : OrderReaders();
     } else if (type == "LOGICAL_AGGREGATE_AND_GROUP_BY") {

@@ -1,7 +1,8 @@
 // Gives an order one sequence of its tied rows, if several parts of a query depend on it.
 //
-// A call breaks ties by its own argument, and a limit or a window by the columns of its own input. So a shared
-// order gets each column that any of them reads as a further key. Rows that still tie are interchangeable.
+// A call breaks ties by its own argument, and a limit or a window by the columns of its own input. So a
+// shared order gets each column that any of them reads as a further key. Rows that still tie are
+// interchangeable.
 #pragma once
 
 #include <map>

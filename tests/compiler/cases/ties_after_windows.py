@@ -3,14 +3,15 @@
 from support import ALLOW_ROWS, Federation, check_condition, check_success
 
 SCHEMA = "CREATE TABLE postings (id INTEGER, day INTEGER, amount INTEGER, name VARCHAR);"
-ROWS_SQL = """SELECT range::INTEGER AS id, id % 2 AS day, id * 37 % 101 AS amount, 'n' || (id * 5 % 12) AS name
-              FROM range({}, {})"""
+ROWS_SQL = """SELECT range::INTEGER AS id, id % 2 AS day, id * 37 % 101 AS amount,
+              'n' || (id * 5 % 12) AS name FROM range({}, {})"""
 BALANCE_SQL = """SELECT last(balance) FROM (
                    SELECT sum(amount) OVER (ORDER BY {} ROWS UNBOUNDED PRECEDING) AS balance, amount
                    FROM (SELECT * FROM postings ORDER BY id))
                  WHERE amount >= 0"""
 RANKING_SQL = """SELECT name, row_number() OVER (ORDER BY {}) AS position
-                 FROM (SELECT id, min(day) AS day, min(name) AS name FROM postings GROUP BY id ORDER BY id) LIMIT 3"""
+                 FROM (SELECT id, min(day) AS day, min(name) AS name FROM postings
+                       GROUP BY id ORDER BY id) LIMIT 3"""
 LISTING_SQL = """SELECT name, amount, sum(amount) OVER (ORDER BY {} ROWS UNBOUNDED PRECEDING) AS balance
                  FROM (SELECT * FROM postings ORDER BY id)"""
 
@@ -19,14 +20,18 @@ def run_with_reference(federation: Federation, sql: str) -> tuple[list[list[str]
     """Returns the released rows and those of `tercet reference`."""
     federation.start_nodes(SCHEMA, '[tables.postings]\nowners = ["b", "c"]\n' + ALLOW_ROWS)
     for owner, start in (("b", 0), ("c", 6)):
-        path = federation.write_parquet(f"data/{owner}/postings/rows.parquet", ROWS_SQL.format(start, start + 6))
+        path = federation.write_parquet(
+            f"data/{owner}/postings/rows.parquet", ROWS_SQL.format(start, start + 6)
+        )
         check_success(federation.add_snapshot(owner, "postings", path), "`snapshot add`")
     query_file = federation.write_file("report.sql", sql)
     options = ["--federation", "federation.toml", "--data", "data", "--output-directory", "expected"]
     check_success(federation.run_command("reference", *options, query_file), "`reference`")
     lines = (federation.directory / "expected/report.csv").read_text().splitlines()[1:]
     federation.approve_query(query_file, ["b", "c"])
-    return check_success(federation.run_query(query_file), "`run`").parse_rows(), [line.split(",") for line in lines]
+    return check_success(federation.run_query(query_file), "`run`").parse_rows(), [
+        line.split(",") for line in lines
+    ]
 
 
 def check_balance(federation: Federation, keys: str) -> None:
@@ -90,7 +95,8 @@ def case_stacked_windows(federation: Federation) -> None:
     """A window without ORDER BY numbers the rows as the window below it has."""
     sql = """SELECT count(*) FILTER (inner_position = outer_position), max(name), sum(amount) FROM (
                SELECT *, row_number() OVER () AS outer_position FROM (
-                 SELECT name, amount, lag(id) OVER (ORDER BY day), row_number() OVER (ORDER BY day) AS inner_position
+                 SELECT name, amount, lag(id) OVER (ORDER BY day),
+                        row_number() OVER (ORDER BY day) AS inner_position
                  FROM (SELECT * FROM postings ORDER BY id)))"""
     rows, expected_rows = run_with_reference(federation, sql)
     check_condition(rows == expected_rows and rows[0][0] == "12", expected_rows, rows)
@@ -100,9 +106,12 @@ def case_readers_of_one_cte(federation: Federation) -> None:
     """Calls, limits and windows in different subqueries select the same first row of a CTE with ties."""
     sql = """WITH sorted AS (SELECT * FROM postings WHERE id > 0 ORDER BY day)
              SELECT (SELECT first(amount) FROM sorted), (SELECT first(name) FROM sorted),
-                    (SELECT id FROM sorted LIMIT 1), (SELECT 100 - id FROM sorted QUALIFY row_number() OVER () = 1)"""
+                    (SELECT id FROM sorted LIMIT 1),
+                    (SELECT 100 - id FROM sorted QUALIFY row_number() OVER () = 1)"""
     rows, _ = run_with_reference(federation, sql)
-    valid_rows = [[str(key * 37 % 101), f"n{key * 5 % 12}", str(key), str(100 - key)] for key in range(2, 12, 2)]
+    valid_rows = [
+        [str(key * 37 % 101), f"n{key * 5 % 12}", str(key), str(100 - key)] for key in range(2, 12, 2)
+    ]
     check_condition(rows[0] in valid_rows, "the values of one row of the first day", rows)
 
 
@@ -115,7 +124,7 @@ def case_readers_of_repeated_subquery(federation: Federation) -> None:
 
 
 def case_answer_and_call_on_one_cte(federation: Federation) -> None:
-    """The answer starts with the row of a CTE with ties that a call selects, with or without a LIMIT in it."""
+    """The answer and calls see one order of a CTE with ties, also through a LIMIT."""
     sql = """WITH sorted AS (SELECT * FROM postings WHERE id > 0 ORDER BY day),
                   limited AS (SELECT * FROM sorted LIMIT 4)
              SELECT id, (SELECT first(amount) FROM sorted), (SELECT last(name) FROM limited) FROM limited"""

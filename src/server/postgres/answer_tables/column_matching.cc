@@ -97,7 +97,8 @@ std::vector<bool> MarkValueCharacters(const std::string& name, const std::vector
   for (const std::string& label : ListPivotLabels(tokens)) {
     for (size_t start = delimited_name.find(label, 1); start != std::string::npos;
          start = delimited_name.find(label, start + 1)) {
-      if (start + label.size() < delimited_name.size() && is_delimiter(start - 1) && is_delimiter(start + label.size()))
+      if (start + label.size() < delimited_name.size() && is_delimiter(start - 1) &&
+          is_delimiter(start + label.size()))
         mark_range(start - 1, start - 1 + label.size());
     }
   }

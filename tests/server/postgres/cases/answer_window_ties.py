@@ -4,10 +4,13 @@ from changing_answer_tables import DATES, open_report, run_report, start_loans
 from clients import check_sql, open_connection
 from support import Federation
 
-REPORT_SQL = "SELECT (range * 10 + id)::INTEGER AS loan, loan % 5 AS grade FROM loans, range({}) ORDER BY 1 DESC"
+REPORT_SQL = (
+    "SELECT (range * 10 + id)::INTEGER AS loan, loan % 5 AS grade FROM loans, range({}) ORDER BY 1 DESC"
+)
 RANKING_SQL = "SELECT row_number() OVER (ORDER BY grade) FROM {} LIMIT 3"
 TOTAL_SQL = """SELECT last(running_total) = sum(loan) FROM (
-                 SELECT loan, sum(loan) OVER (ORDER BY grade ROWS UNBOUNDED PRECEDING) AS running_total FROM {})"""
+                 SELECT loan, sum(loan) OVER (ORDER BY grade ROWS UNBOUNDED PRECEDING) AS running_total
+                 FROM {})"""
 
 
 def check_query(federation: Federation, decade_count: int, sql: str, rows: list[tuple[object, ...]]) -> None:

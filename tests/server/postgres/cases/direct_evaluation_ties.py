@@ -4,7 +4,9 @@ from changing_answer_tables import open_report
 from clients import check_sql
 from support import Federation
 
-REPORT_SQL = "SELECT (range * 10 + id)::INTEGER AS loan, loan % 5 AS grade FROM loans, range(30) ORDER BY 1 DESC"
+REPORT_SQL = (
+    "SELECT (range * 10 + id)::INTEGER AS loan, loan % 5 AS grade FROM loans, range(30) ORDER BY 1 DESC"
+)
 EXPECTED_TEXT = ",".join(map(str, range(295, -1, -5)))
 RUNNING_CALL = "string_agg(loan, ',') OVER (ORDER BY grade)"
 RECURSIVE_SQL = f"""WITH RECURSIVE s(loan, grade, step, result) AS (
@@ -47,7 +49,9 @@ def case_limit_beside_unnest(federation: Federation) -> None:
 def case_limit_without_unnest(federation: Federation) -> None:
     """Control: the same rows from an imported statement."""
     with open_report(federation, REPORT_SQL) as connection:
-        check_sql(connection, "SELECT loan FROM answers.report ORDER BY grade LIMIT 2", None, [(295,), (290,)])
+        check_sql(
+            connection, "SELECT loan FROM answers.report ORDER BY grade LIMIT 2", None, [(295,), (290,)]
+        )
 
 
 def case_range_frames_of_string_agg(federation: Federation) -> None:
@@ -66,13 +70,16 @@ def case_range_frames_of_string_agg(federation: Federation) -> None:
             rows = []
             for loan in range(300):
                 partition = [other for other in loans if other % 2 == loan % 2 and other % 7 > 0]
-                rows.append((",".join(str(other) for other in partition if is_in_frame(other % 5, loan % 5)),))
+                rows.append(
+                    (",".join(str(other) for other in partition if is_in_frame(other % 5, loan % 5)),)
+                )
             check_sql(connection, sql, None, rows)
 
 
 def case_window_beside_unnest(federation: Federation) -> None:
     """The report's order breaks the ties of a window in a statement with unnest of a column."""
-    sql = """SELECT part FROM (SELECT grade, unnest(string_split(loan::VARCHAR, ',')) AS part FROM answers.report)
+    sql = """SELECT part FROM (SELECT grade, unnest(string_split(loan::VARCHAR, ',')) AS part
+                               FROM answers.report)
              QUALIFY row_number() OVER (ORDER BY grade) <= 2"""
     with open_report(federation, REPORT_SQL) as connection:
         check_sql(connection, sql, None, [("295",), ("290",)])
