@@ -26,6 +26,7 @@
 #include "mpc/circuit_pool.h"
 #include "plan/analysis/nan_sign.h"
 #include "plan/constant_bytes.h"
+#include "plan/domain_check.h"
 
 namespace tercet {
 namespace {
@@ -89,10 +90,13 @@ class BatchCompiler {
       queries_.push_back({.name = text.name});
       negative_nan_outputs_.emplace_back();
       imported_bytes_.emplace_back();
-      searches_.push_back(std::make_unique<PlanSearch>(catalog_, database_, options_));
+      query_catalogs_.emplace_back();
+      searches_.emplace_back();
     }
     ForEachAcceptedQuery([&](size_t index) {
       const BoundQuery bound = BindQuery(database_, catalog_.federation, texts[index].sql);
+      query_catalogs_[index] = IgnoreUnreadDomains(catalog_, bound.read_columns);
+      searches_[index] = std::make_unique<PlanSearch>(query_catalogs_[index], database_, options_);
       Query imported = ImportAndCheck(bound, index);
       imported_bytes_[index] = CountConstantBytes(imported.root);
       searches_[index]->RunFirstTrial(std::move(imported), bound.read_columns, alternatives_[index]);
@@ -143,9 +147,9 @@ class BatchCompiler {
     QueryPlan& query = queries_[index];
     for (const std::string& table : AddDomainTables(catalog_.federation, bound.read_columns))
       CheckSnapshots(catalog_, table);
-    Query imported = ImportUnruledQuery(database_, catalog_, bound);
+    Query imported = ImportUnruledQuery(database_, query_catalogs_[index], bound);
     const PlanPtr unruled_root = imported.root;
-    imported.root = ApplyQueryRules(imported, catalog_, database_);
+    imported.root = ApplyQueryRules(imported, query_catalogs_[index], database_);
     const bool was_accepted = options_.earlier_queries.contains(query.name);
     const std::optional<FeedbackShape> shape =
         AnalyzeFeedback(searches_[index]->GetAnalyzer(), {unruled_root, imported.column_names},
@@ -267,14 +271,18 @@ class BatchCompiler {
   // Lowers the best plan of each accepted query again, into one program with common indexes.
   BatchPlan LowerBatch() {
     std::vector<PlannedIndex*> indexes;
+    ScannedColumns read_columns;
     for (const size_t index : ListAcceptedQueries()) {
-      for (PlannedIndex& planned : searches_[index]->GetBestTrial().query.indexes)
-        indexes.push_back(&planned);
+      KeyedQuery& query = searches_[index]->GetBestTrial().query;
+      for (PlannedIndex& planned : query.indexes) indexes.push_back(&planned);
+      for (const auto& [table, columns] : query.read_columns)
+        read_columns[table].insert(columns.begin(), columns.end());
     }
-    PlanAnalyzer analyzer(catalog_, database_);
+    const Catalog catalog = IgnoreUnreadDomains(catalog_, read_columns);
+    PlanAnalyzer analyzer(catalog, database_);
     AssignPartitionCounts(analyzer, indexes, options_.partition_rows);
     ShareObliviousSorts(analyzer, indexes);
-    BatchLowering lowering(catalog_, options_);
+    BatchLowering lowering(catalog, options_);
     std::vector<SecretOutput> outputs;
     std::set<size_t> layouts;
     for (const size_t index : ListAcceptedQueries()) {
@@ -306,6 +314,7 @@ class BatchCompiler {
   std::vector<QueryPlan> queries_;
   std::vector<uint64_t> imported_bytes_;                 // parallel to `queries_`
   std::vector<std::vector<bool>> negative_nan_outputs_;  // by query, then by output
+  std::vector<Catalog> query_catalogs_;                  // parallel to `queries_`
   std::vector<std::unique_ptr<PlanSearch>> searches_;    // parallel to `queries_`
 };
 

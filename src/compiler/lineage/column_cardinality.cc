@@ -2,7 +2,8 @@
 
 #include <algorithm>
 #include <set>
-#include <utility>
+
+#include "plan/domain_check.h"
 
 namespace tercet {
 namespace {
@@ -77,15 +78,20 @@ bool CanNameEntity(const Catalog& catalog, const ColumnReference& column) {
   return !domain || domain->size() > kFewValuesBound;
 }
 
+bool MayBeCategory(const Catalog& catalog, const ColumnReference& column, const std::string& recipient) {
+  return HasIgnoredDomain(catalog, column) && HasFewValues(catalog, column, recipient);
+}
+
 std::set<size_t> ListEntityColumns(const Catalog& catalog, const TableDefinition& table,
-                                   const std::vector<std::vector<size_t>>& keys) {
+                                   const std::vector<std::vector<size_t>>& keys,
+                                   const std::string& recipient) {
   std::set<size_t> columns;
   for (const std::vector<size_t>& key : keys) {
     bool is_first = true;
     for (const size_t column : key) {
       if (!CanNameEntity(catalog, {table.name, column})) continue;
-      if (std::exchange(is_first, false) || !HasFewValues(catalog, {table.name, column}))
-        columns.insert(column);
+      if (is_first || !HasFewValues(catalog, {table.name, column})) columns.insert(column);
+      is_first = is_first && MayBeCategory(catalog, {table.name, column}, recipient);
     }
   }
   return columns;

@@ -23,9 +23,14 @@ bool IsIdentifierColumn(const Federation& federation, const ColumnReference& col
 bool IsLeadingIdentifier(const Federation& federation, const ColumnReference& column);
 // Whether `column` is no time, BOOLEAN or owner column, and has no domain of at most kFewValuesBound values.
 bool CanNameEntity(const Catalog& catalog, const ColumnReference& column);
+// Whether only the domain table of `column`, which the query does not read, could tell a category from the
+// few customers of small tables. The guard then covers both cases.
+bool MayBeCategory(const Catalog& catalog, const ColumnReference& column, const std::string& recipient);
 // The columns of `keys`, which are those of `table`, that name customers, accounts or other entities: in each
-// key the first that can, and each further one with many values.
+// key the first that can, and each further one with many values. After one that MayBeCategory, the next also
+// counts as the first.
 std::set<size_t> ListEntityColumns(const Catalog& catalog, const TableDefinition& table,
-                                   const std::vector<std::vector<size_t>>& keys);
+                                   const std::vector<std::vector<size_t>>& keys,
+                                   const std::string& recipient);
 
 }  // namespace tercet

@@ -5,6 +5,7 @@
 #include "common/error.h"
 #include "compiler/lineage/column_cardinality.h"
 #include "compiler/lineage/selected_columns.h"
+#include "plan/domain_check.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
 #include "plan/public_database.h"
@@ -153,7 +154,8 @@ ScannedColumns ListNearlyExcludedTables(const PlanPtr& plan, PlanAnalyzer& analy
 }  // namespace
 
 bool CanSelectEntity(const SizeStatistic& statistic, const PlanPtr& query_root, PlanAnalyzer& analyzer) {
-  const Catalog& catalog = analyzer.GetCatalog();
+  // A measurement checks no domain table, so its publisher could make an identifier look like a category.
+  const Catalog catalog = IgnoreUnreadDomains(analyzer.GetCatalog(), /*read_columns=*/{});
   ScannedColumns narrowed_tables = ListNarrowedPublicTables(statistic.relation, analyzer);
   narrowed_tables.merge(ListNearlyExcludedTables(statistic.relation, analyzer));
   narrowed_tables.merge(ListNearlyExcludedTables(query_root, analyzer));

@@ -79,15 +79,19 @@ const TableDefinition& PlainFormChecker::GetTable(ColumnId column) const {
 }
 
 bool PlainFormChecker::HasDeclaredCustomers(ColumnId column) const {
-  return !ListEntityColumns(catalog_, GetTable(column), GetTable(column).keys).empty();
+  const TableDefinition& table = GetTable(column);
+  return std::ranges::any_of(ListEntityColumns(catalog_, table, table.keys, recipient_), [&](size_t index) {
+    return !MayBeCategory(catalog_, {table.name, index}, recipient_);
+  });
 }
 
 bool PlainFormChecker::IsDeclaredIdentifier(ColumnId column) const {
   const TableDefinition& table = GetTable(column);
   const size_t index = origins_.at(column).column;
   // A `unique` key of a table without hidden columns is often a code, such as that of a sector.
-  return ListEntityColumns(catalog_, table, table.keys).contains(index) ||
-         (IsHidden(column) && ListEntityColumns(catalog_, table, table.unique_keys).contains(index));
+  return ListEntityColumns(catalog_, table, table.keys, recipient_).contains(index) ||
+         (IsHidden(column) &&
+          ListEntityColumns(catalog_, table, table.unique_keys, recipient_).contains(index));
 }
 
 PlainFormChecker::ColumnKind PlainFormChecker::GetKind(ColumnId column) const {

@@ -25,15 +25,16 @@ HiddenSource& GetDriver(SummedRows& rows) {
 
 // The entity columns of `table` whose distinct values a cell needs. Two rows of one owner imply two values of
 // a `unique` column, but those of two owners do not.
-std::set<size_t> ListCountedColumns(const Catalog& catalog, const TableDefinition& table) {
-  std::set<size_t> columns = ListEntityColumns(catalog, table, table.keys);
+std::set<size_t> ListCountedColumns(const Catalog& catalog, const TableDefinition& table,
+                                    const std::string& recipient) {
+  std::set<size_t> columns = ListEntityColumns(catalog, table, table.keys, recipient);
   std::vector<std::vector<size_t>> unique_keys = table.unique_keys;
   if (table.owners.size() == 1) {
     std::erase_if(unique_keys, [&](const std::vector<size_t>& key) {
       return std::ranges::count_if(key, [&](size_t column) { return !IsOwnerColumn(table, column); }) == 1;
     });
   }
-  columns.merge(ListEntityColumns(catalog, table, unique_keys));
+  columns.merge(ListEntityColumns(catalog, table, unique_keys, recipient));
   return columns;
 }
 
@@ -102,7 +103,7 @@ class RowTracer {
           Function::kNotEqual,
           {MakeColumn(owner), MakeConstant(table.owner_column->values.at(recipient_), owner.type)});
     }
-    for (const size_t column : ListCountedColumns(catalog, table))
+    for (const size_t column : ListCountedColumns(catalog, table, recipient_))
       source.entity_columns.insert(add_column(column).id);
     rows.hidden_columns = rows.measures = source.columns = GetColumns(rows.plan);
     return rows;
@@ -174,7 +175,7 @@ class RowTracer {
       if (scan == nullptr) continue;
       const TableDefinition& table = catalog.federation.tables.at(scan->table);
       if (table.is_public) continue;
-      for (const size_t column : ListEntityColumns(catalog, table, table.keys)) {
+      for (const size_t column : ListEntityColumns(catalog, table, table.keys, recipient_)) {
         const ColumnReference reference{table.name, column};
         const auto extended = AddEntityColumn(plan, {reference}, catalog.federation, next_id_);
         if (!extended || !visited.insert(reference).second) return std::nullopt;

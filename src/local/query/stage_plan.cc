@@ -227,7 +227,18 @@ void MarkStreamedStages(std::vector<LocalStage>& stages) {
   }
 }
 
-std::vector<ChangedDomain> FindChangedDomains(const OwnerData& data,
+// The columns whose domain table a query of `batch` relies on.
+std::set<ColumnReference> ListCheckedColumns(const BatchPlan& batch) {
+  std::set<ColumnReference> columns;
+  for (const auto& [root, key_count] : batch.relations) {
+    if (SkipDomainCheck(root) == root) continue;
+    const auto& scan = std::get<Scan>(root->inputs.front()->op);
+    for (const size_t column : scan.column_indexes) columns.insert({scan.table, column});
+  }
+  return columns;
+}
+
+std::vector<ChangedDomain> FindChangedDomains(const BatchPlan& batch, const OwnerData& data,
                                               const std::map<size_t, PlanPtr>& relations) {
   std::map<ColumnReference, std::set<size_t>> readers;
   for (const auto& [relation, root] : relations) {
@@ -238,7 +249,11 @@ std::vector<ChangedDomain> FindChangedDomains(const OwnerData& data,
     }
   }
   std::vector<ChangedDomain> changed_domains;
+  const std::set<ColumnReference> checked_columns = ListCheckedColumns(batch);
   for (const auto& [column, column_readers] : readers) {
+    if (data.catalog.federation.tables.at(column.table).columns.at(column.column).domain_source &&
+        !checked_columns.contains(column))
+      continue;
     auto domain = data.catalog.GetDomain(column);
     if (!domain || IsValidatedDomain(data.snapshots.at(column.table), column.column, *domain)) continue;
     changed_domains.push_back({column, std::move(*domain), column_readers});
@@ -265,7 +280,7 @@ StagePlan PlanStages(const BatchPlan& batch, OwnerData data, LayoutColumns layou
       relations_by_priority[plan.priorities.at(layout)].insert(relation);
     }
   }
-  plan.changed_domains = FindChangedDomains(plan.data, relations);
+  plan.changed_domains = FindChangedDomains(batch, plan.data, relations);
   for (auto& [relation, root] : relations) {
     const auto is_read = [&](const ChangedDomain& domain) { return domain.relations.contains(relation); };
     if (std::ranges::none_of(plan.changed_domains, is_read)) root = SkipDomainCheck(root);

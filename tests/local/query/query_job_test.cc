@@ -8,6 +8,7 @@
 #include "common/error.h"
 #include "local/job_runner.h"
 #include "local/query/scan_merging.h"
+#include "plan/domain_check.h"
 #include "plan/hash_seed.h"
 #include "tests/local/support/relation_fixture.h"
 
@@ -259,6 +260,13 @@ TEST_F(QueryJobTest, ReportsAValueThatItsDomainNoLongerContains) {
   // The lookup stops being lossless, so the last query must not share it.
   batch.AddQuery("SELECT customer, sum(rate) FROM trades JOIN rates USING (currency) GROUP BY 1");
   batch.AddQuery("SELECT customer, count(*) FROM trades GROUP BY 1");
+  // As the compiler does for each column that a statement reads.
+  for (const auto& [name, table] : fixture.GetFederation().GetCatalog().federation.tables) {
+    for (size_t index = 0; index < table.columns.size(); ++index) {
+      if (table.columns[index].domain_source)
+        batch.GetPlan().relations.push_back({MakeDomainCheck(table, index), 1});
+    }
+  }
   fixture.GetFederation().AddQuery("rates", "a", "VALUES ('EUR', 1), ('USD', 1), ('JPY', 1), ('GBP', 1)");
   batch.Run({});
   EXPECT_EQ(batch.GetErrorWord(0), 0);
