@@ -127,6 +127,11 @@ inline constexpr Method<std::set<std::string>, NoBody> kConfirmSegmentLists{
 // From a snapshot ID to SegmentList::text.
 inline constexpr Method<std::string, std::string> kReadSegmentList{
     MakeWorkerMessageType("worker.read_segment_list")};
+using RowDigests = std::map<std::string, std::string>;  // by snapshot ID
+// The worker stores the digests of the request that it lacks. An empty one asks for the worker's copy, which
+// the response has if it is intact.
+inline constexpr Method<RowDigests, RowDigests> kExchangeRowDigests{
+    MakeWorkerMessageType("worker.exchange_row_digests")};
 // The worker merges the request into its roster.
 inline constexpr Method<WorkerRoster, StorageInventory> kGetInventory{
     MakeWorkerMessageType("worker.get_inventory")};

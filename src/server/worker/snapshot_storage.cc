@@ -48,9 +48,10 @@ SnapshotStorage::SnapshotStorage(Transport& transport, WatchedCalls& watched_cal
       segments_(state_directory / "segments"),
       segment_lists_(state_directory / "segment_lists"),
       pending_lists_(state_directory / "pending_lists"),
+      row_digests_(state_directory / "row_digests"),
       roster_(state_directory) {
   GetSystemFileSystem().Remove(incoming_directory_);
-  for (const char* name : {"incoming", "segment_lists", "pending_lists"})
+  for (const char* name : {"incoming", "segment_lists", "pending_lists", "row_digests"})
     GetSystemFileSystem().CreateDirectories(state_directory / name);
   GetSystemFileSystem().Sync(state_directory);  // an earlier process may have stopped before its sync
   watched_calls.ServeWatchedMethod(kStoreSegment, [this](const SegmentCopy& copy) { StoreSegment(copy); });
@@ -59,6 +60,8 @@ SnapshotStorage::SnapshotStorage(Transport& transport, WatchedCalls& watched_cal
   ServeMethod(transport, kConfirmSegmentLists,
               [this](const std::set<std::string>& list_ids) { ConfirmSegmentLists(list_ids); });
   ServeMethod(transport, kReadSegmentList, [this](const std::string& id) { return ReadSegmentList(id); });
+  ServeMethod(transport, kExchangeRowDigests,
+              [this](const RowDigests& digests) { return ExchangeRowDigests(digests); });
   ServeMethod(transport, kGetInventory, [this](const WorkerRoster& roster) { return GetInventory(roster); });
   ServeMethod(transport, kRemoveStoredItems, [this](const StorageRemoval& removal) { RemoveItems(removal); });
   ServeMethod(transport, kPublishSegments, [this](const std::set<std::string>& segment_ids) {
@@ -137,6 +140,16 @@ std::string SnapshotStorage::ReadSegmentList(const std::string& snapshot_id) con
   std::optional<std::string> text = segment_lists_.ReadValue(snapshot_id);
   if (!text) throw EnvironmentError("the worker has no intact segment list of snapshot " + snapshot_id);
   return std::move(*text);
+}
+
+RowDigests SnapshotStorage::ExchangeRowDigests(const RowDigests& digests) {
+  RowDigests requested_digests;
+  for (const auto& [snapshot_id, digest] : digests) {
+    const std::optional<std::string> stored_digest = row_digests_.ReadRestorableValue(snapshot_id);
+    if (digest.empty() && stored_digest) requested_digests[snapshot_id] = *stored_digest;
+    if (!digest.empty() && stored_digest != digest) row_digests_.WriteValue(snapshot_id, digest);
+  }
+  return requested_digests;
 }
 
 StorageInventory SnapshotStorage::GetInventory(const WorkerRoster& roster) {

@@ -32,6 +32,7 @@ class SnapshotStorage {
   std::set<std::string> StoreSegmentList(const SegmentList& list);
   void ConfirmSegmentLists(const std::set<std::string>& list_ids);
   std::string ReadSegmentList(const std::string& snapshot_id) const;
+  RowDigests ExchangeRowDigests(const RowDigests& digests);
   StorageInventory GetInventory(const WorkerRoster& roster);
   void RemoveItems(const StorageRemoval& removal);
   // Excludes the segment's other writers, removers and verifiers.
@@ -53,6 +54,7 @@ class SnapshotStorage {
   SegmentStore segments_;
   ChecksummedStore segment_lists_;
   ChecksummedStore pending_lists_;  // an empty value for each pending list
+  ChecksummedStore row_digests_;
   RosterStore roster_;
   std::array<std::mutex, 64> segment_mutexes_;  // by the hash of the ID; locked before mutex_
   std::mutex mutex_;

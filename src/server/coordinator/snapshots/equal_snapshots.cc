@@ -5,8 +5,10 @@
 
 #include <algorithm>
 #include <ctime>
+#include <mutex>
 
 #include "common/error.h"
+#include "common/threads.h"
 
 namespace tercet {
 namespace {
@@ -44,6 +46,32 @@ std::vector<LoggedSnapshot> ListPrivateSnapshots(const CoordinatorContext& conte
   return snapshots;
 }
 
+// Copies the digests of `snapshots` and `digests` from `store` to the running workers, and the missing ones
+// back. Returns whether a worker responded.
+bool SyncRowDigests(const CoordinatorContext& context, ChecksummedStore& store,
+                    const std::vector<LoggedSnapshot>& snapshots, RowDigests digests = {}) {
+  for (const LoggedSnapshot& snapshot : snapshots) {
+    const std::string& snapshot_id = snapshot.record->snapshot_id;
+    digests[snapshot_id] = store.ReadRestorableValue(snapshot_id).value_or("");
+  }
+  const std::vector<WorkerAddress> workers = context.ListLiveWorkers();
+  std::mutex mutex;
+  RowDigests restored_digests;
+  bool has_response = false;
+  RunInParallel(workers.size(), [&](size_t index) {
+    try {
+      RowDigests response = context.CallWorker(workers[index], kExchangeRowDigests, digests);
+      const std::scoped_lock lock(mutex);
+      restored_digests.merge(response);
+      has_response = true;
+    } catch (const EnvironmentError& error) {
+      spdlog::warn("event=row_digests_not_exchanged worker={} cause={:?}", workers[index].name, error.what());
+    }
+  });
+  for (const auto& [snapshot_id, digest] : restored_digests) store.WriteValue(snapshot_id, digest);
+  return has_response;
+}
+
 // `store` lacks the snapshots that a coordinator with another state directory has added.
 std::optional<std::string> FindRowDigest(ChecksummedStore& store, SnapshotReplicas& replicas,
                                          const LoggedSnapshot& snapshot) {
@@ -66,8 +94,11 @@ void CompareWithEarlierSnapshots(const CoordinatorContext& context, SnapshotRepl
   const std::string digest = FormatRowDigest(list);
   ChecksummedStore store = OpenDigestStore(context);
   store.WriteValue(record.snapshot_id, digest);
+  const std::vector<LoggedSnapshot> snapshots = ListPrivateSnapshots(context, record.table);
+  if (!SyncRowDigests(context, store, snapshots, {{record.snapshot_id, digest}}))
+    spdlog::warn("event=row_digest_not_replicated snapshot={}", record.snapshot_id);
   if (!HasComparisonConsent(context, record.table)) return;
-  for (const LoggedSnapshot& snapshot : ListPrivateSnapshots(context, record.table)) {
+  for (const LoggedSnapshot& snapshot : snapshots) {
     try {
       if (!record.equal_versions.contains(snapshot.first_equal_version) &&
           FindRowDigest(store, replicas, snapshot) == digest)
@@ -90,7 +121,15 @@ void CompareRetainedSnapshots(const CoordinatorContext& context, SnapshotReplica
     ChecksummedStore store = OpenDigestStore(context);
     std::map<std::string, std::set<uint64_t>> versions_by_digest;
     std::set<std::string> retained_digests;
-    for (const LoggedSnapshot& snapshot : ListPrivateSnapshots(context, table)) {
+    const std::vector<LoggedSnapshot> snapshots = ListPrivateSnapshots(context, table);
+    const auto lacks_digest = [&](const LoggedSnapshot& snapshot) {
+      return !store.ReadRestorableValue(snapshot.record->snapshot_id);
+    };
+    if (std::ranges::any_of(snapshots, lacks_digest) && !SyncRowDigests(context, store, snapshots)) {
+      throw EnvironmentError(fmt::format("waiting for a worker of {} to supply the row digests of table {}",
+                                         context.organization, table));
+    }
+    for (const LoggedSnapshot& snapshot : snapshots) {
       const std::optional<std::string> digest = FindRowDigest(store, replicas, snapshot);
       if (!digest) continue;
       versions_by_digest[*digest].insert(snapshot.first_equal_version);

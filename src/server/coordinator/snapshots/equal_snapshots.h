@@ -6,15 +6,16 @@
 
 namespace tercet {
 
-// Stores a digest of the rows of `record` in the state directory, where it outlasts the segment list. Sets
-// `record.equal_versions` if a current approval of this organization lists the table in `compared_tables`.
-// Requires that the segment list of `record` is stored. Throws EnvironmentError.
+// Stores a digest of the rows of `record` at the coordinator and its workers, where it outlasts the segment
+// list. Sets `record.equal_versions` if a current approval of this organization lists the table in
+// `compared_tables`. Requires that the segment list of `record` is stored. Throws EnvironmentError.
 void CompareWithEarlierSnapshots(const CoordinatorContext& context, SnapshotReplicas& replicas,
                                  SnapshotRecord& record);
 
 // Sets `record.equal_versions` for the `compared_tables` of its templates, and for all of them under
 // --allow-absent: a delivery that precedes the approval must not permit another argument or set of owners.
-// Skips the dropped and lost snapshots that have no stored digest. Throws EnvironmentError.
+// Skips the dropped and lost snapshots whose digest no node has. Throws EnvironmentError, also if the
+// coordinator lacks a digest and no worker responds.
 void CompareRetainedSnapshots(const CoordinatorContext& context, SnapshotReplicas& replicas,
                               ApprovalRecord& record);
 

@@ -191,3 +191,19 @@ def case_second_pair_by_irrelevant_change(federation: Federation) -> None:
     check_refusal(run_report(federation), ABSENCE_REFUSAL)
     approve_sql(federation, WATCHED_SQL, terms[0], owners="d")
     check_rows(run_report(federation), [["44950"]])
+
+
+def case_delivery_after_prune_and_lost_digests(federation: Federation) -> None:
+    """A delivery is compared with a snapshot that was pruned before the coordinator lost its disk."""
+    start_banks(federation)
+    approve_sql(federation, TEMPLATE_SQL)
+    check_rows(run_report(federation, "--param=end=150"), [["18675"]])
+    deliver_bank(federation, "b", "101 + i")
+    result = federation.run_command("snapshot", "prune", "--keep-last", 1, organization="b")
+    check_condition("dropped snapshot" in result.stdout, "a dropped snapshot", result)
+    federation.control_nodes("wipe", "b/coordinator")
+    federation.control_nodes("restart", "b/coordinator")
+    federation.wait_until_healthy("b")
+    for bank in "bcd":
+        deliver_bank(federation, bank, "100 + i")
+    check_refusal(run_report(federation, "--param=end=151"), SAME_ROWS)
