@@ -34,6 +34,25 @@ Manifest BuildManifest(const TableDefinition& table, const PublicTableStatistics
   return manifest;
 }
 
+// The organization that shares the large public tables of `publisher`. An absent one may be down, whereas a
+// batch needs the computing parties anyway. A party that owns a table already has a replica.
+std::string ChooseSupplier(const Catalog& catalog, const std::string& publisher) {
+  const Federation& federation = catalog.federation;
+  if (federation.replacement && federation.replacement->replaced_party == publisher)
+    return federation.replacement->successor;
+  const auto& parties = federation.computing_parties;
+  if (!catalog.absent_owners.contains(publisher) || std::ranges::count(parties, publisher) > 0)
+    return publisher;
+  for (const std::string& party : parties) {
+    const auto is_owned = [&](const auto& table) {
+      return !table.first.ends_with(kCopySuffix) && std::ranges::count(table.second.owners, party) > 0;
+    };
+    if (!catalog.absent_owners.contains(party) && std::ranges::any_of(federation.tables, is_owned))
+      return party;
+  }
+  return parties.front();
+}
+
 }  // namespace
 
 std::string GetPublisherCopyName(const std::string& table) { return table + std::string(kCopySuffix); }
@@ -47,8 +66,7 @@ Catalog AddPublisherCopies(Catalog catalog) {
     TableDefinition copy = catalog.federation.tables.at(name);
     copy.name = GetPublisherCopyName(name);
     copy.is_public = false;
-    const std::optional<PartyReplacement>& replacement = catalog.federation.replacement;
-    if (replacement && replacement->replaced_party == copy.publisher) copy.publisher = replacement->successor;
+    copy.publisher = ChooseSupplier(catalog, copy.publisher);
     copy.owners = {copy.publisher};
     copy.allow_row_level_release = true;
     for (ColumnDefinition& column : copy.columns) {

@@ -13,6 +13,7 @@ std::string GetPublisherCopyName(const std::string& table);
 std::string GetSchemaTableName(const std::string& table);
 
 // Adds the definition and the manifest of the copy of each table in `catalog.public_statistics`. Idempotent.
+// A computing party owns the copy if the publisher is replaced, or in `catalog.absent_owners`.
 Catalog AddPublisherCopies(Catalog catalog);
 
 }  // namespace tercet

@@ -205,8 +205,10 @@ std::shared_ptr<const QueryJob> CreateQueryJob(const TaskGraph& graph, const Bat
   for (const ValueId input : ListInputs(program)) {
     input_ids.insert(std::get<operation::Input>(program.operations[input].parameters).input_id);
   }
+  Catalog catalog = spec.catalog;
+  catalog.absent_owners = spec.options.absent_owners;  // for AddPublisherCopies
   return std::make_shared<const QueryJob>(graph.GetPlan(), std::vector(input_ids.begin(), input_ids.end()),
-                                          spec.catalog, organization, spec.snapshots, options);
+                                          catalog, organization, spec.snapshots, options);
 }
 
 }  // namespace tercet

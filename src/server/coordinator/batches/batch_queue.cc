@@ -48,7 +48,8 @@ BatchNeeds GetNeeds(const BatchRecord& batch, const Federation& federation,
       const std::optional<uint64_t> version = FindVersion(batch.versions, name, table->second.publisher);
       const bool has_successor =
           federation.replacement && federation.replacement->replaced_party == table->second.publisher;
-      if (version && large_public_versions.contains(*version) && !has_successor)
+      if (version && large_public_versions.contains(*version) && !has_successor &&
+          !batch.absent_owners.contains(table->second.publisher))
         needs.owners.insert(table->second.publisher);
     }
   }

@@ -51,6 +51,9 @@ SegmentLocations LocateSegments(const CoordinatorContext& context, SnapshotRepli
   const bool is_own = record != nullptr;
   if (!is_own && context.federation.replacement)
     record = find_record(context.federation.replacement->replaced_party);
+  for (const auto& [name, table] : context.federation.tables) {
+    if (!record && table.is_public) record = find_record(table.publisher);
+  }
   if (!record || !record->public_segments) throw EnvironmentError("there is no such public snapshot");
   std::vector<Segment> segments = ListSegments(ParseSnapshot(record->public_segments->segment_list));
   if (!is_own) {
@@ -76,13 +79,19 @@ SegmentLocations LocateSegments(const CoordinatorContext& context, SnapshotRepli
   return locations;
 }
 
-// The publisher. If it has been replaced, also its successor and then the other organizations.
-std::vector<std::string> ListHolders(const CoordinatorContext& context, const std::string& publisher) {
+// The publisher. If it has been replaced, also its successor and then the other organizations. Those also if
+// a batch reads `snapshot` without the publisher.
+std::vector<std::string> ListHolders(const CoordinatorContext& context, const LoggedSnapshot& snapshot) {
   const std::optional<PartyReplacement>& replacement = context.federation.replacement;
-  if (!replacement || replacement->replaced_party != publisher) return {publisher};
-  std::vector<std::string> holders = {publisher, replacement->successor};
+  std::vector<std::string> holders = {snapshot.owner};
+  if (replacement && replacement->replaced_party == snapshot.owner) {
+    holders.push_back(replacement->successor);
+  } else if (!context.log.ReadState(
+                 [&](const LogState& state) { return IsReadWithoutPublisher(state, snapshot); })) {
+    return holders;
+  }
   for (const auto& [name, organization] : context.federation.organizations) {
-    if (name != publisher && name != replacement->successor) holders.push_back(name);
+    if (std::ranges::count(holders, name) == 0) holders.push_back(name);
   }
   std::erase(holders, context.organization);
   return holders;
@@ -98,7 +107,7 @@ std::optional<SegmentSources> FindSources(const CoordinatorContext& context, con
   bool is_lost = false;
   std::string cause =
       fmt::format("waiting for a worker of {} that has table {}", snapshot.owner, snapshot.record->table);
-  for (const std::string& holder : ListHolders(context, snapshot.owner)) {
+  for (const std::string& holder : ListHolders(context, snapshot)) {
     if (!context.federation.organizations.contains(holder)) continue;  // the publisher has left
     try {
       const SegmentLocations locations =
@@ -120,6 +129,20 @@ std::optional<SegmentSources> FindSources(const CoordinatorContext& context, con
 }
 
 }  // namespace
+
+bool IsReadWithoutPublisher(const LogState& state, const LoggedSnapshot& snapshot) {
+  const std::string& table = snapshot.record->table;
+  const auto reads_table = [&](const BatchQuery& query) {
+    return !query.refusal && std::ranges::count(query.tables, table) > 0;
+  };
+  return std::ranges::any_of(state.GetUnfinishedBatchIds(), [&](const std::string& batch_id) {
+    const BatchRecord& batch = *state.GetBatches().at(batch_id).record;
+    return batch.absent_owners.contains(snapshot.owner) &&
+           FindVersion(batch.versions, table, snapshot.owner) ==
+               state.FindSnapshotVersion(snapshot.owner, snapshot.record->snapshot_id) &&
+           std::ranges::any_of(batch.queries, reads_table);
+  });
+}
 
 void ServePublicSegments(const CoordinatorContext& context, SnapshotReplicas& replicas) {
   ServeMethod(context.transport, kLocatePublicSegments,

@@ -12,6 +12,9 @@
 
 namespace tercet {
 
+// Whether an unfinished batch reads the public `snapshot`, and has its publisher among the absent owners.
+bool IsReadWithoutPublisher(const LogState& state, const LoggedSnapshot& snapshot);
+
 class SnapshotReplicas;
 
 // Registers the holder's handler.

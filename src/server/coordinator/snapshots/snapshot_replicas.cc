@@ -342,7 +342,12 @@ std::vector<LoggedSnapshot> SnapshotReplicas::ListLiveSnapshots() const {
           (is_owner || is_successor) && snapshot.record->public_segments &&
           (latest_versions[snapshot.record->table][snapshot.owner] == version ||
            state.FindPinningBatch(version) || (is_successor && is_replaceable(snapshot.owner)));
-      if (snapshot.owner == context_.organization || may_be_read) snapshots.push_back(snapshot);
+      // A computing party shares the tables of an absent publisher (AddPublisherCopies).
+      const bool may_be_shared = snapshot.record->public_segments &&
+                                 context_.FindParty(context_.organization) &&
+                                 IsReadWithoutPublisher(state, snapshot);
+      if (snapshot.owner == context_.organization || may_be_read || may_be_shared)
+        snapshots.push_back(snapshot);
     }
     return snapshots;
   });
