@@ -4,5 +4,5 @@
 - **Symptom.** Under `bank = { min_count = 3 }`, with `w` for `CASE currency WHEN 'USD' THEN 0.9 ELSE 1 END`, `sum(ead * w), sum(ead * lgd * w)` silently had no row if one bank lent USD. Neither had a weighted average, `sum(ead * w), max(ead)` or `sum((ead + collateral) * w), count(*)`.
 - **Cause.** The rule tested a nearly constant weight unless its term had a column that the aggregate read only once. It counted each other use, also under the same weight or in `max`, as a total that cancels the weight.
 - **Fix.** The tests of nearly constant functions are reverted, and their code is deleted. The fixes of bugs 921, 922, 924 and 925 stay.
-- **Cost.** Bug 926 was open again, until the rule compared totals by their ratios.
+- **Cost.** Bug 926 is open again.
 - **Tests.** The cases of `ruled_converted_reports`.

@@ -10,7 +10,6 @@
 
 #include "catalog/published_values.h"
 #include "common/text_table.h"
-#include "compiler/import/weighted_totals.h"
 #include "compiler/lineage/column_cardinality.h"
 #include "compiler/lineage/output_lineage.h"
 #include "compiler/lineage/selected_columns.h"
@@ -185,28 +184,16 @@ std::vector<std::string> ListDisclosures(const Federation& federation, const Que
   return disclosures;
 }
 
-// Whether a disclosure rule compares two totals of a last aggregate of `plan`.
-bool HasComparedTotals(const Federation& federation, const PlanPtr& plan, std::set<PlanPtr>& visited) {
-  if (!visited.insert(plan).second) return false;
-  const auto* aggregate = plan->GetIf<Aggregate>();
-  if (aggregate == nullptr) {
-    return std::ranges::any_of(
-        plan->inputs, [&](const PlanPtr& input) { return HasComparedTotals(federation, input, visited); });
-  }
-  return std::ranges::any_of(ListNodes(plan), [&](const PlanPtr& node) {
-    const auto* scan = node->GetIf<Scan>();
-    return scan != nullptr && !federation.tables.at(scan->table).disclosure_rules.empty() &&
-           !ListTotalPairs(*aggregate, plan->inputs[0], node, {}, {}, federation).empty();
+bool ReadsRuledTable(const Federation& federation, const PlanPtr& plan) {
+  return std::ranges::any_of(ListScannedColumns(plan), [&](const auto& table) {
+    return !federation.tables.at(table.first).disclosure_rules.empty();
   });
 }
 
 }  // namespace
 
 std::vector<std::string> DescribeRemovalByNulls(const Federation& federation, const PlanPtr& unruled_root) {
-  const auto has_rule = [&](const auto& table) {
-    return !federation.tables.at(table.first).disclosure_rules.empty();
-  };
-  if (std::ranges::none_of(ListScannedColumns(unruled_root), has_rule)) return {};
+  if (!ReadsRuledTable(federation, unruled_root)) return {};
   std::set<std::string> sentences;
   for (const PlanPtr& node : ListNodes(unruled_root)) {
     const auto* aggregate = node->GetIf<Aggregate>();
@@ -245,17 +232,31 @@ std::vector<std::string> DescribeRemovalByNulls(const Federation& federation, co
 }
 
 std::vector<std::string> DescribeRemovalByWeights(const Federation& federation, const PlanPtr& unruled_root) {
-  std::set<PlanPtr> visited;
-  if (!HasComparedTotals(federation, unruled_root, visited)) return {};
+  ColumnSet computed_columns;
+  const auto is_computed = [&](const ExpressionPtr& expression) {
+    const ExpressionPtr value = ParseSummand(expression).value;
+    return value && (!IsColumn(value) || computed_columns.contains(value->column));
+  };
+  bool has_computed_sum = false;
+  bool has_several_calls = false;
+  for (const PlanPtr& node : ListNodes(unruled_root)) {
+    if (node->GetIf<Project>() != nullptr) {
+      for (const auto& [column, definition] : GetDefinitions(node)) {
+        if (is_computed(definition)) computed_columns.insert(column);
+      }
+    }
+    const auto* aggregate = node->GetIf<Aggregate>();
+    if (aggregate == nullptr || !ReadsRuledTable(federation, node)) continue;
+    has_several_calls |= aggregate->calls.size() > 1;
+    has_computed_sum |= std::ranges::any_of(aggregate->calls, [&](const AggregateCall& call) {
+      return (call.function == Function::kSum || call.function == Function::kAvg) &&
+             is_computed(call.arguments.front());
+    });
+  }
+  if (!has_computed_sum || !has_several_calls) return {};
   return {
-      "A row can also be removed, without a notice, if a weight or function makes one total the same "
-      "multiple "
-      "of another for most contributors, and fewer than a rule requires deviate.",
-      "A rule compares such totals in pairs. It can miss a rare weight that only three totals or a "
-      "subquery's "
-      "FILTER isolate, rare weights on both sides of the common one, a ratio that fewer than 5 rows share, "
-      "and "
-      "a rare value of a private column that is a factor."};
+      "A rule does not judge a rare weight. If a weight or function has one result for nearly all "
+      "contributors, its sum and another total can show the value of the only other contributor."};
 }
 
 std::string DescribeDetail(const std::string& detail, const std::string& recipient) {

@@ -31,8 +31,8 @@ QueryExposure DescribeExposure(const Federation& federation, const Query& query,
 // or averages it beside another count. `unruled_root` is the plan before ApplyDisclosureRules.
 std::vector<std::string> DescribeRemovalByNulls(const Federation& federation, const PlanPtr& unruled_root);
 
-// What a disclosure rule judges of the query's weights and functions (import/weighted_totals.h), and what it
-// does not. Empty if it compares no totals.
+// The warning that a disclosure rule removes no row for a rare weight, if the query sums or averages a
+// computed value beside another total. Otherwise empty.
 std::vector<std::string> DescribeRemovalByWeights(const Federation& federation, const PlanPtr& unruled_root);
 
 // The disclosure of a query that reads a hidden column. `detail` is as in QueryPlan.

@@ -13,8 +13,6 @@
 #include "common/error.h"
 #include "compiler/import/contributor_column.h"
 #include "compiler/import/contributor_tests.h"
-#include "compiler/import/ratio_tests.h"
-#include "compiler/import/rule_builders.h"
 #include "compiler/import/rule_totals.h"
 #include "plan/analysis/declared_errors.h"
 #include "plan/expression_simplifier.h"
@@ -25,8 +23,9 @@
 namespace tercet {
 namespace {
 
-using rule_builders::AggregateBuilder;
-using rule_builders::CompareCount;
+ExpressionPtr CompareCount(Function comparison, const ExpressionPtr& count, uint64_t value) {
+  return MakePredicate(comparison, {count, MakeConstant(BigInt(value), kBigintType)});
+}
 
 // A single contributor of a branch also has all of its sum.
 uint64_t GetMinBranchCount(const DisclosureRule& rule) {
@@ -113,6 +112,31 @@ ExpressionPtr MakeEmptyGroupCondition(const ContributorPlan& rows, const std::ve
   if (!reads_identifier && !rows.CanAbsenceSelectRows(groups)) return MakeBoolean(true);
   return SimplifyOperation(MakePredicate(Function::kNot, {MakeConjunction(std::move(equalities))}));
 }
+
+class AggregateBuilder {
+ public:
+  AggregateBuilder(std::vector<ExpressionPtr> groups, ColumnId& next_id)
+      : aggregate_{std::move(groups)}, next_id_(next_id) {
+    for (const ExpressionPtr& group : aggregate_.groups) columns_.push_back({next_id_++, group->type});
+  }
+
+  std::vector<ExpressionPtr> ListFirstOutputs(size_t count) const {
+    std::vector<ExpressionPtr> outputs = MakeColumns(columns_);
+    outputs.resize(count);
+    return outputs;
+  }
+  ExpressionPtr AddCall(AggregateCall call, const SqlType& type) {
+    aggregate_.calls.push_back(std::move(call));
+    columns_.push_back({next_id_++, type});
+    return MakeColumn(columns_.back());
+  }
+  PlanPtr BuildNode(PlanPtr input) const { return MakeNode(aggregate_, {std::move(input)}, columns_); }
+
+ private:
+  Aggregate aggregate_;
+  ColumnId& next_id_;
+  std::vector<PlanColumn> columns_;
+};
 
 // Whether no linear combination of counts can isolate small cells. The rows of `totals` are the cells, with
 // the `results` of the counts' conditions. The argument is that of CellCounter::TestCountCells: each
@@ -271,9 +295,6 @@ class RuleRewriter {
       CheckContributorTests(plan, use);
       for (const CellTests& cells : ListCellTests(aggregate, totals, use))
         keep_groups(FindGroupsWithLargeCells(aggregate.groups, totals.input, use, cells));
-      for (const std::vector<TotalPair>& pairs : ListPairsByCells(aggregate, input, totals, use))
-        keep_groups(FindGroupsWithVaryingRatios(aggregate.groups, totals.input, use.rows.column,
-                                                GetMinBranchCount(use.rule), pairs, next_id_));
     }
     return result;
   }
@@ -425,22 +446,6 @@ class RuleRewriter {
           {is_released, TestCountsIsolateNoCell(results, count, GetMinBranchCount(use.rule), totals)});
     }
     return MakeFilter(totals.BuildNode(cells.BuildNode(contributors.BuildNode(input))), is_released);
-  }
-
-  // The pairs of totals of `aggregate`, grouped by their predicates.
-  std::vector<std::vector<TotalPair>> ListPairsByCells(const Aggregate& aggregate, const PlanPtr& input,
-                                                       const RuleTotals& totals, const RuleUse& use) const {
-    std::vector<std::vector<TotalPair>> batches;
-    if (GetMinBranchCount(use.rule) < 2) return batches;
-    const PlanPtr scan = ListRuledScans(input, federation_).at(use.scan_index);
-    for (TotalPair& pair : ListTotalPairs(aggregate, totals.input, scan, totals.definitions,
-                                          totals.unrounded_columns, federation_)) {
-      const auto batch = std::ranges::find_if(batches, [&](const std::vector<TotalPair>& other) {
-        return std::ranges::is_permutation(other.front().predicates, pair.predicates, AreEqual);
-      });
-      (batch == batches.end() ? batches.emplace_back() : *batch).push_back(std::move(pair));
-    }
-    return batches;
   }
 
   // The first `group_count` columns of both plans are the groups.

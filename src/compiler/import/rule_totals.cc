@@ -13,6 +13,7 @@ namespace {
 
 using enum Function;
 
+constexpr size_t kMaxValueCount = 64;
 // Each of these costs one test, whereas values are tested in pairs.
 constexpr size_t kMaxCarriedCount = 1024;
 
@@ -58,6 +59,11 @@ std::vector<Summand> ListInnerTerms(const ExposedRows& rows, const Summand& summ
   return ListSimpleTerms(rows, summand);
 }
 
+void CheckValueCount(const std::vector<Summand>& summands, size_t max_count = kMaxValueCount) {
+  if (ListValues(summands).size() > max_count)
+    throw UserError("that many terms in the arguments of one aggregate; split the query");
+}
+
 // The divisions of the sums and differences of several values of one of `groups`.
 std::vector<Division> ListDifferences(const std::vector<std::vector<Summand>>& groups) {
   std::vector<Division> divisions;
@@ -67,6 +73,12 @@ std::vector<Division> ListDifferences(const std::vector<std::vector<Summand>>& g
                          [](const Division& division) { return division.value_count > 1; });
   }
   return divisions;
+}
+
+// The value of `term`, without its factor, or NULL where one of its conditions fails.
+ExpressionPtr MakeTermValue(const Summand& term) {
+  if (term.conditions.empty()) return term.value;
+  return MakeCase({CombineConditions(term.conditions), term.value, MakeConstant({}, term.value->type)});
 }
 
 // Makes an inner aggregate or a union also output each term of its values, without its factor:
@@ -134,12 +146,15 @@ class TermCarrier {
     }
     if (terms.empty()) return {};
     std::vector<std::vector<Summand>> groups = ListCancellableColumns(inner_rows_, terms);
+    is_required |= !groups.empty();
+    if (groups.empty()) groups = {terms};
     std::vector<ExpressionPtr> row_counts;
-    for (const Summand& count : inner_->AddGroupCounts(terms, is_required, groups))
-      FindOrAppend(row_counts, MakeTermValue(count));
-    if (is_required) groups.push_back(terms);
-    for (const Division& division : ListDifferences(groups))
-      FindOrAppend(row_counts, MakeCast(division.MakeContribution(), kBigintType));
+    for (const std::vector<Summand>& group : groups) {
+      for (const Summand& count : inner_->AddDifferenceCounts(group, is_required))
+        row_counts.push_back(MakeTermValue(count));
+    }
+    for (const Division& division : is_required ? ListDifferences(groups) : std::vector<Division>())
+      row_counts.push_back(MakeCast(division.MakeContribution(), kBigintType));
     std::vector<Summand> counts;
     for (const ExpressionPtr& row_count : row_counts) {
       const ExpressionPtr count = AddOutput({.function = kSum, .arguments = {nullptr}}, row_count);
@@ -147,26 +162,6 @@ class TermCarrier {
         counts.push_back({.conditions = SplitConjunction(condition), .value = count});
     }
     CheckValueCount(counts, kMaxCarriedCount);
-    return counts;
-  }
-
-  // The output `value` of the source, computed without its factor and rounding. Null if it has no rounding.
-  ExpressionPtr AddUnroundedValue(const ExpressionPtr& value) {
-    const std::optional<AggregateCall> call = FindCall(value);
-    if (!call || (aggregate_ && call->function != kSum)) return nullptr;
-    Summand argument = ParseSummand(call->arguments[0], inner_rows_.definitions);
-    if (!argument.value) return nullptr;
-    argument.value =
-        IsRounding(argument.value) ? argument.value->arguments[0] : inner_->AddUnroundedValue(argument.value);
-    return argument.value ? AddOutput(*call, MakeTermValue(argument)) : nullptr;
-  }
-
-  // The AddDifferenceCounts of `terms`, and those that each of their `column_groups` requires.
-  std::vector<Summand> AddGroupCounts(const std::vector<Summand>& terms, bool is_required,
-                                      const std::vector<std::vector<Summand>>& column_groups) {
-    std::vector<Summand> counts = AddDifferenceCounts(terms, is_required);
-    for (const std::vector<Summand>& group : column_groups)
-      std::ranges::copy(AddDifferenceCounts(group, /*is_required=*/true), std::back_inserter(counts));
     return counts;
   }
 
@@ -355,16 +350,14 @@ RuleTotals ListRuleTotals(const Aggregate& aggregate, const PlanPtr& input, cons
   const std::vector<Summand> inner_terms = carrier.ExpandSummands(summands);
   const std::vector<ExpressionPtr> values = ListValues(summands);
   CheckValueCount(inner_terms);
-  const std::vector<std::vector<Summand>> groups = ListCancellableColumns(rows, simple_terms);
+  std::vector<std::vector<Summand>> groups = ListCancellableColumns(rows, simple_terms);
   totals.column_divisions = ListDifferences(groups);
   // Of many terms only pairs are combined, although several can be subtotals of one column.
-  const bool is_required = ListValues(inner_terms).size() > kMaxCombinedValueCount;
-  for (const Summand& count : carrier.AddGroupCounts(simple_terms, is_required, groups))
-    totals.column_divisions.push_back(ListDivisions({count}).front());
-  totals.definitions = rows.definitions;
-  for (const ExpressionPtr& value : values) {
-    if (const ExpressionPtr unrounded = carrier.AddUnroundedValue(value))
-      totals.unrounded_columns[value->column] = unrounded;
+  const bool is_required = !groups.empty() || ListValues(inner_terms).size() > kMaxCombinedValueCount;
+  if (groups.empty()) groups = {simple_terms};
+  for (const std::vector<Summand>& group : groups) {
+    for (const Summand& count : carrier.AddDifferenceCounts(group, is_required))
+      totals.column_divisions.push_back(ListDivisions({count}).front());
   }
   totals.input = carrier.BuildPlan();
   totals.divisions = ListDivisions(summands);

@@ -3,7 +3,7 @@
 //   sum(x + 1), count(*)          the total of x: a summand that is not plain counts with each of its terms
 //   sum(x), sum(y)                those of lineage/divisions.h
 //   sum(s), of s = sum(2 * x + y)  also those of the subtotals sum(x) and sum(y)
-//   sum(f(x)), sum(g(y))          those of sum(x) and sum(y), if f(x) and g(y) cancel where x and y do
+//   sum(f(x)), sum(g(y))          those of sum(x) and sum(y), unless both are products of columns
 #pragma once
 
 #include <optional>
@@ -14,10 +14,7 @@
 namespace tercet {
 
 struct RuleTotals {
-  PlanPtr input;             // also outputs the columns that the other fields read
-  Substitution definitions;  // of the computed columns of `input`
-  // For each summed output of an inner aggregate or a union that rounds its values, the output that does not.
-  Substitution unrounded_columns;
+  PlanPtr input;  // also outputs the columns that the other fields read
   std::vector<Division> divisions;
   std::vector<Division> column_divisions;  // of the sums and differences of columns within functions
   std::vector<AggregateCall> term_sums;    // of the terms of each sum that is not plain

@@ -1,11 +1,10 @@
 #include "compiler/import/summand_terms.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 
-#include "common/error.h"
-#include "compiler/import/linear_dependence.h"
-#include "compiler/lineage/divisions.h"
+#include "compiler/lineage/literals.h"
 #include "plan/expression_traits.h"
 
 namespace tercet {
@@ -47,19 +46,83 @@ bool IsProductOfColumns(const ExposedRows& rows, const Summand& term) {
   });
 }
 
-// Appends each subset of `columns` that extends `subset` by those from `first_index` on, and that cancels
-// within `span`. Of many columns, only pairs are combined.
-void AppendCancellingSubsets(const LinearSpan& span, const std::vector<ExpressionPtr>& columns,
-                             size_t first_index, const std::vector<ColumnId>& subset,
-                             std::vector<std::vector<ColumnId>>& subsets) {
-  if (subset.size() > 1 && span.CancelsWithColumns(subset)) subsets.push_back(subset);
-  if (subset.size() == 2 && columns.size() > kMaxCombinedValueCount) return;
-  for (size_t index = first_index; index < columns.size(); ++index) {
-    std::vector<ColumnId> extended = subset;
-    extended.push_back(columns[index]->column);
-    AppendCancellingSubsets(span, columns, index + 1, extended, subsets);
+// `summand`, its terms and its operands.
+std::vector<Summand> ListAllParts(const ExposedRows& rows, const Summand& summand) {
+  return ListParts(summand, TermCollector(rows, summand));
+}
+
+void AppendFactors(const ExposedRows& rows, const ExpressionPtr& value, std::vector<Summand>& factors) {
+  constexpr size_t kMaxFactorCount = 64;  // definitions share their operands
+  const Summand factor = ParseSummand(value, rows.definitions);
+  if (!IsDerived(rows, factor.value)) return;
+  if (IsCallOf(factor.value, {kMultiply, kDivide}) && factors.size() < kMaxFactorCount) {
+    for (const ExpressionPtr& operand : factor.value->arguments) AppendFactors(rows, operand, factors);
+  } else {
+    factors.push_back(factor);
   }
 }
+
+// The factors and divisors of the term `value` that read the table, apart from a rounding of the whole term.
+std::vector<Summand> ListFactors(const ExposedRows& rows, const ExpressionPtr& value) {
+  std::vector<Summand> factors;
+  AppendFactors(rows, IsCallOf(value, {kRound}) ? value->arguments[0] : value, factors);
+  return factors;
+}
+
+// The column of a `factor` such as `x` or `1 - x / 100`, or null. A larger constant could dominate it.
+ExpressionPtr FindLinearColumn(const ExposedRows& rows, const ExpressionPtr& factor) {
+  constexpr double kMaxConstantRatio = 100;
+  if (IsColumn(factor)) return factor;
+  if (!IsCallOf(factor, {kAdd, kSubtract}) || factor->arguments.size() != 2) return nullptr;
+  for (const size_t index : {0, 1}) {
+    const std::optional<double> constant = FindLiteralNumber(factor->arguments[index]);
+    const Summand other = ParseSummand(factor->arguments[1 - index], rows.definitions);
+    if (constant && other.value && IsColumn(other.value) && other.conditions.empty() &&
+        std::abs(*constant) <= kMaxConstantRatio * other.factor)
+      return other.value;
+  }
+  return nullptr;
+}
+
+// Whether `term` has no function, such as a quotient, by which its own columns can cancel each other.
+bool IsPolynomial(const ExposedRows& rows, const Summand& term) {
+  return std::ranges::all_of(ListAllParts(rows, term), [](const Summand& part) {
+    return IsColumn(part.value) || part.value->kind == ExpressionKind::kCase ||
+           IsCallOf(part.value, {kAdd, kSubtract, kMultiply, kCoalesce, kGreatest, kLeast, kRound});
+  });
+}
+
+// Finds the columns that are a linear factor of one term, and that no other factor of any term reads. No
+// combination of the terms' totals cancels such a factor.
+class UniqueFactors {
+ public:
+  UniqueFactors(const ExposedRows& rows, const std::vector<Summand>& terms) : rows_(rows) {
+    std::vector<ExpressionPtr> values;
+    for (const Summand& term : terms) FindOrAppend(values, term.value);
+    for (const ExpressionPtr& value : values) {
+      for (const Summand& factor : ListFactors(rows, value)) {
+        for (const Summand& part : ListAllParts(rows, factor)) {
+          if (IsColumn(part.value)) ++use_counts_[part.value->column];
+        }
+      }
+    }
+  }
+
+  // Those of `term`, which is one of the terms.
+  ColumnSet ListColumns(const Summand& term) const {
+    ColumnSet columns;
+    for (const Summand& factor : ListFactors(rows_, term.value)) {
+      const ExpressionPtr column = FindLinearColumn(rows_, factor.value);
+      const auto entry = column ? use_counts_.find(column->column) : use_counts_.end();
+      if (entry != use_counts_.end() && entry->second == 1) columns.insert(entry->first);
+    }
+    return columns;
+  }
+
+ private:
+  const ExposedRows& rows_;
+  std::map<ColumnId, size_t> use_counts_;
+};
 
 }  // namespace
 
@@ -111,21 +174,6 @@ void TermCollector::CollectParts(const Summand& summand, bool is_added) {
   }
 }
 
-void CheckValueCount(const std::vector<Summand>& summands, size_t max_count) {
-  if (ListValues(summands).size() > max_count)
-    throw UserError("that many terms in the arguments of one aggregate; split the query");
-}
-
-ExpressionPtr MakeTermValue(const Summand& term) {
-  if (term.conditions.empty()) return term.value;
-  return MakeCase({CombineConditions(term.conditions), term.value, MakeConstant({}, term.value->type)});
-}
-
-bool IsRounding(const ExpressionPtr& value) {
-  return (IsCallOf(value, {kRound, kTrunc, kFloor, kCeil}) || value->kind == ExpressionKind::kCast) &&
-         IsNumberType(value->type) && IsNumberType(value->arguments[0]->type);
-}
-
 std::vector<Summand> ListParts(const Summand& summand, const TermCollector& collector) {
   std::vector<Summand> parts = collector.terms;
   parts.push_back(summand);
@@ -162,25 +210,24 @@ std::vector<std::vector<Summand>> ListCancellableColumns(const ExposedRows& rows
                                                          const std::vector<Summand>& terms) {
   if (std::ranges::all_of(terms, [&](const Summand& term) { return IsProductOfColumns(rows, term); }))
     return {};
-  std::vector<Summand> columns;
+  const UniqueFactors unique_factors(rows, terms);
+  std::vector<std::vector<Summand>> groups(1);  // the first one combines all terms
   for (const Summand& term : terms) {
-    for (const Summand& part : ListParts(term, TermCollector(rows, term))) {
-      if (IsColumn(part.value)) columns.push_back({.conditions = term.conditions, .value = part.value});
+    const ColumnSet unique_columns = unique_factors.ListColumns(term);
+    std::vector<Summand> term_columns;
+    for (const Summand& part : ListAllParts(rows, term)) {
+      if (!IsColumn(part.value)) continue;
+      term_columns.push_back({.conditions = term.conditions, .value = part.value});
+      // No other term cancels a column that is multiplied by a unique factor.
+      if (unique_columns.size() == unique_columns.count(part.value->column))
+        groups.front().push_back(term_columns.back());
     }
+    // With more than two unique factors, each pair of the term's own columns has a third.
+    if (!unique_columns.empty() && unique_columns.size() <= 2 && term_columns.size() > 1 &&
+        !IsPolynomial(rows, term))
+      groups.push_back(std::move(term_columns));
   }
-  CheckValueCount(terms);
-  CheckValueCount(columns);
-  std::vector<std::vector<ColumnId>> subsets;
-  std::vector<ExpressionPtr> values = ListValues(terms);
-  for (const Summand& term : terms) FindOrAppend(values, MakeTermValue(term));
-  AppendCancellingSubsets(LinearSpan(std::move(values), rows.definitions), ListValues(columns), 0, {},
-                          subsets);
-  std::vector<std::vector<Summand>> groups;
-  for (const std::vector<ColumnId>& subset : subsets) {
-    std::ranges::copy_if(columns, std::back_inserter(groups.emplace_back()), [&](const Summand& column) {
-      return std::ranges::count(subset, column.value->column) > 0;
-    });
-  }
+  std::erase_if(groups, [](const std::vector<Summand>& group) { return group.empty(); });
   return groups;
 }
 

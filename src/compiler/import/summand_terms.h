@@ -36,17 +36,6 @@ class TermCollector {
   std::set<ExpressionPtr> visited_;  // definitions share their operands
 };
 
-inline constexpr size_t kMaxValueCount = 64;
-
-// Throws UserError if `summands` have more than `max_count` distinct values.
-void CheckValueCount(const std::vector<Summand>& summands, size_t max_count = kMaxValueCount);
-
-// The value of `term`, without its factor, or NULL where one of its conditions fails.
-ExpressionPtr MakeTermValue(const Summand& term);
-
-// Whether `value` rounds or casts a number to another number.
-bool IsRounding(const ExpressionPtr& value);
-
 // `summand`, and the terms and operands that `collector` found in it.
 std::vector<Summand> ListParts(const Summand& summand, const TermCollector& collector);
 
@@ -58,8 +47,8 @@ std::vector<Summand> ListSimpleTerms(const ExposedRows& rows, const Summand& sum
 
 // The groups of the table's numeric columns that can cancel each other within `terms`, which are results of
 // ListSimpleTerms. Each column is under its term's conditions. Empty if all `terms` are products of such
-// columns, which cancel only as they are written. In each group, a combination of `terms` vanishes where a
-// sum or difference of the columns does (linear_dependence.h).
+// columns, which cancel only as they are written. A column is grouped with no other term if it is multiplied
+// or divided by a *unique factor*: another column, or one plus a constant, that no other factor reads.
 std::vector<std::vector<Summand>> ListCancellableColumns(const ExposedRows& rows,
                                                          const std::vector<Summand>& terms);
 

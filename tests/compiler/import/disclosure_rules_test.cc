@@ -363,58 +363,6 @@ TEST(DisclosureRulesTest, AScaledFlagHidesNoContributor) {
   }
 }
 
-TEST(DisclosureRulesTest, ANearlyConstantFunctionHidesNoContributor) {
-  for (const char* argument :
-       {"sign(days - 1000)", "floor(days / 1e4 + 5)", "abs(days - 1000)", "greatest(days, 5, 7)",
-        "amount * if(name = 'X', 3, 2)", "amount * if(name = 'X', 2, 3)"}) {
-    for (const std::string& sql : ListTotalQueries(argument))
-      EXPECT_THAT(QueryWithOneLateBank(sql), IsEmpty()) << sql;
-  }
-  EXPECT_THAT(QueryWithOneLateBank(ListTotalQueries("(days / 1e4 + 5)::INTEGER * 2").front()), IsEmpty());
-}
-
-// `{0}` is a weight, `{1}` a condition that holds for some rows of each bank.
-TEST(DisclosureRulesTest, RemovesARowOnlyIfAnotherTotalCancelsARareWeight) {
-  const auto query = [](const std::string& sql, const char* weight) {
-    return QueryWithOneLateBank(fmt::format(fmt::runtime(sql), weight, "day(opened) < 15"));
-  };
-  constexpr const char* kRareWeight = "if(name = 'X', 1.5, 0.75)";
-  for (const std::string sql :
-       {"SELECT avg(loan_id * {0}), avg(loan_id) FROM t", "SELECT sum(loan_id / {0}), sum(loan_id) FROM t",
-        "SELECT sum(round(loan_id * {0} / 7, 2)), sum(loan_id) FROM t",
-        "SELECT sum((loan_id + amount) * {0}), sum(loan_id), sum(amount) FROM t",
-        "SELECT sum(loan_id * {0} + amount), sum(loan_id), sum(amount) FROM t",
-        "SELECT sum(loan_id * {0}) FILTER ({1}), sum(loan_id) FILTER (NOT {1}), sum(loan_id) FROM t",
-        "SELECT sum(loan_id * {0}) FILTER ({1}), sum(loan_id * {0}) FILTER (NOT {1}), sum(loan_id) FROM t",
-        "SELECT sum(loan_id * if({1}, 0.35, {0})), sum(loan_id) FILTER ({1}), sum(loan_id) FROM t",
-        ("SELECT sum(x), sum(y) FROM (SELECT sum(round(loan_id * {0} / 7, 2)) AS x, sum(loan_id) AS y FROM t "
-         "GROUP BY bank_id)")}) {
-    EXPECT_THAT(query(sql, kRareWeight), IsEmpty()) << sql;
-    EXPECT_THAT(query(sql, "if(month(opened) < 7, 1.5, 0.75)"), testing::SizeIs(1)) << sql;
-    EXPECT_THAT(query(sql, "if(name = 'Z', 1.5, 0.75)"), testing::SizeIs(1)) << sql;
-  }
-  for (const std::string sql : {"SELECT sum(loan_id * {0}), sum(amount), count(*) FROM t",
-                                "SELECT sum(loan_id * {0}), sum(loan_id * {0} * amount), max(loan_id) FROM t",
-                                "SELECT sum(loan_id * {0}), sum(loan_id) FILTER ({1}) FROM t",
-                                "SELECT sum((loan_id + amount) * {0}), sum(loan_id) FROM t",
-                                "SELECT sum(loan_id * {0} + amount), sum(loan_id) FROM t"})
-    EXPECT_THAT(query(sql, kRareWeight), testing::SizeIs(1)) << sql;
-}
-
-TEST(DisclosureRulesTest, JudgesTheDifferenceOfTwoColumnsOnlyIfTheTotalsShowIt) {
-  const std::string view = " FROM (SELECT *, day(opened) / 100 AS r FROM t)";
-  for (const std::string calls :
-       {"sum(amount * exp(-r)), sum(paid)", "avg(ln(amount * r)), sum(paid), count(*)",
-        "sum(amount * if(r < 0.15, 2, 3)), sum(paid)",
-        "sum(amount * (1 - r)), sum(amount * r * month(opened)), sum(paid)"})
-    EXPECT_THAT(QueryWithOneLateBank(fmt::format("SELECT {}{}", calls, view)), testing::SizeIs(1)) << calls;
-  for (const std::string calls :
-       {"sum(amount * exp(0 * r)), sum(paid)", "sum(amount * sign(r)), sum(paid)",
-        "sum(paid * (2 + r)), sum(amount * r), sum(amount)", "sum(round(paid / 7, 2)), sum(amount)",
-        "sum(ln(2 * amount * r)), sum(ln(coalesce(paid, 1) * r)), count(*)"})
-    EXPECT_THAT(QueryWithOneLateBank(fmt::format("SELECT {}{}", calls, view)), IsEmpty()) << calls;
-}
-
 TEST(DisclosureRulesTest, JudgesTheNullsThatRegrCountSkips) {
   for (const std::string sql :
        {"SELECT count(*), regr_count(paid, days) FROM t",

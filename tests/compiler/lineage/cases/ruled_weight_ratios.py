@@ -1,4 +1,4 @@
-"""A rule compares a weighted total with each other total, and `approve` says what that misses."""
+"""The rare weights that a rule must detect beside other totals, and what `approve` says of them."""
 
 from loan_federation import approve_file, fetch_part, make_feedback_sql, run_sql, start_loan_federation
 from ruled_case_weights import CUSTOMER_RULE, check_row_count, start_weighted_loans
@@ -30,13 +30,13 @@ def case_feedback_report_keeps_weighted_totals(federation: Federation) -> None:
     check_condition(len(rows) == 300, "a row for each of 300 borrowers", len(rows))
 
 
-def case_comparison_is_described(federation: Federation) -> None:
-    """`approve` describes the comparison, and the NULLs of a column, only if they can remove a row."""
+def case_weights_and_nulls_are_described(federation: Federation) -> None:
+    """`approve` warns of a weight only beside another total, and of NULLs only if they can remove a row."""
     start_loan_federation(federation, "disclosure_rules.borrower = { min_count = 3 }")
     for calls, text, is_expected in (
-        ("sum(amount * if(region = 'north', 2, 3)), sum(amount)", "compares such totals in pairs", True),
-        ("sum(amount * if(region = 'north', 2, 3))", "compares such totals in pairs", False),
-        ("sum(amount * 0.9), avg(score), count(*)", "compares such totals in pairs", False),
+        ("sum(amount * if(region = 'north', 2, 3)), sum(amount)", "does not judge a rare weight", True),
+        ("sum(amount * if(region = 'north', 2, 3))", "does not judge a rare weight", False),
+        ("sum(amount * 0.9), avg(score), count(*)", "does not judge a rare weight", False),
         ("count(*), regr_count(paid, score)", "if loans.paid is NULL", True),
         ("count(*), avg(coalesce(paid, 0))", "if loans.paid is NULL", False),
     ):
