@@ -67,15 +67,18 @@ void ReadConsents(const CoordinatorContext& context, const BatchRequest& request
   });
 }
 
-// A batch needs its submitter and the computing parties in any case, so their outages decide nothing.
-void MeasureOutages(const CoordinatorContext& context, const std::string& batch_id, OutageTracker& outages,
+// A batch needs its submitter, its recipient and the computing parties in any case, so their outages decide
+// nothing.
+void MeasureOutages(const CoordinatorContext& context, const BatchRequest& request, OutageTracker& outages,
                     InputsByOwner& owners) {
+  const std::string recipient = ResolveRecipient(context.federation, request.recipient);
   std::map<std::string, std::set<uint64_t>> versions;
   for (const auto& [owner, inputs] : owners) {
-    if (inputs.allows_omission && owner != context.organization && !context.FindParty(owner))
+    if (inputs.allows_omission && owner != context.organization && owner != recipient &&
+        !context.FindParty(owner))
       versions[owner] = inputs.versions;
   }
-  for (const auto& [owner, duration] : outages.ProbeOwners(batch_id, versions))
+  for (const auto& [owner, duration] : outages.ProbeOwners(request.batch_id, versions))
     owners[owner].outage_duration = duration;
 }
 
@@ -129,7 +132,7 @@ LateOwnerDecision LateOwnerService::DecideInputs(const BatchRequest& request) {
   InputsByOwner owners = GroupInputsByOwner(federation, request, tables, batch.versions, missing_deliveries);
   if (federation.late_owner_rule) {
     ReadConsents(context_, request, queries.approval_hashes, owners);
-    MeasureOutages(context_, request.batch_id, outages_, owners);
+    MeasureOutages(context_, request, outages_, owners);
   }
   const LateOwnerRule rule = federation.late_owner_rule.value_or(LateOwnerRule{});
   LateOwnerDecision decision;
