@@ -219,8 +219,8 @@ Cells ListCells(const PlanPtr& plan, const SummedRows& rows, const ColumnSet& un
   cells.has_many_counts = !cells.distinct_keys.empty() && weight_count > kMaxCountsWithDistinct;
   if (cells.has_many_counts && !cells.flags.sums.empty()) {
     throw DetailError(fmt::format(
-        "it has a distinct count among more than {} counts and sums of columns with at most {} values, where "
-        "an average has one of each; use count_if instead of the sum of a flag, or omit the distinct count",
+        "it has a distinct count among more than {0} counts and sums of columns with at most {1} values, "
+        "where an average has one of each; omit the distinct count, or reduce those counts and sums to {0}",
         kMaxCountsWithDistinct, kFewValuesBound));
   }
   if (cells.has_many_counts && std::ranges::count(cells.counts, true, &AggregateCall::is_distinct) > 1) {

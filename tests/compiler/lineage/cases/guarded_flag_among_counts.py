@@ -2,19 +2,21 @@
 
 from guarded_declared_keys import check_withheld
 from loan_federation import approve_file, start_federation
-from support import Federation, check_condition, check_rows, is_refusal
+from support import Federation, Rows, check_condition, check_rows, is_refusal
 
 
-def check_detail(federation: Federation, sql: str, expected_row: list[int]) -> None:
-    """`sql` is refused under default terms, and has `expected_row` under --allow-detail."""
+def check_detail(federation: Federation, sql: str, expected_rows: Rows) -> None:
+    """`sql` is refused for its distinct count, and has `expected_rows` under --allow-detail."""
     query_file = federation.write_query(sql)
     with federation.use_default_terms():
         result = federation.run_command("approve", query_file, organization="b")
     check_condition(is_refusal(result, "--allow-detail"), f"a refused approval of `{sql}`", result)
+    cause = "a distinct count among more than 5 counts and sums .* or reduce those counts and sums to 5"
+    check_condition(is_refusal(result, cause), f"the cause and remedy for `{sql}`", result)
     result = federation.run_query(query_file)
     check_condition(is_refusal(result, "not approved"), f"a refused run of `{sql}`", result)
     check_condition(approve_file(federation, query_file, "--allow-detail"), "the approvals", sql)
-    check_rows(federation.run_query(query_file), [[str(value) for value in expected_row]])
+    check_rows(federation.run_query(query_file), expected_rows)
 
 
 def start_repeat_loans(federation: Federation) -> None:
@@ -44,7 +46,7 @@ def case_flag_beside_five_counts(federation: Federation) -> None:
     check_withheld(federation, sql.format("sum(is_repeat)", ""))
     check_withheld(federation, sql.format("count_if(is_repeat = 1)", ""))
     six_totals = sql.format("sum(is_repeat)", ", count_if(product = 'card')")
-    check_detail(federation, six_totals, [1598, 800, 799, 534, 530, 806])
+    check_detail(federation, six_totals, [["1598", "800", "799", "534", "530", "806"]])
 
 
 def case_two_flag_totals_beside_four_counts(federation: Federation) -> None:
@@ -56,4 +58,4 @@ def case_two_flag_totals_beside_four_counts(federation: Federation) -> None:
     )
     check_withheld(federation, sql.format(""))
     six_totals = sql.format(", count_if(stage = 2), count_if(stage = 3)")
-    check_detail(federation, six_totals, [1598, 800, 403, 396, 534, 530])
+    check_detail(federation, six_totals, [["1598", "800", "403", "396", "534", "530"]])

@@ -1,8 +1,9 @@
 """The guard on lookups in the recipient's table, on wide sums and on several counts."""
 
 from guarded_cells import get_amount, start_loans
+from guarded_flag_among_counts import check_detail
 from loan_federation import approve_file, check_hidden, run_sql, start_federation
-from support import Federation, check_condition, check_success
+from support import Federation, check_condition
 
 CUSTOMER_TOTAL = 2 * (get_amount(154) + get_amount(155))
 
@@ -185,11 +186,12 @@ def case_distinct_count_among_five_counts(federation: Federation) -> None:
     check_report_is_released(
         federation, sql.format("avg(m0), avg(m1), avg(m2)"), sql.format("avg(n0), avg(m1)")
     )
-    flag_sql = f"SELECT {sql.format('avg(n0), avg(n1), avg(n2)')} FROM loans GROUP BY ALL"
-    query_file = federation.write_query(flag_sql)
-    check_condition(not approve_file(federation, query_file), "a refusal under default terms", flag_sql)
-    check_condition(approve_file(federation, query_file, "--allow-detail"), "the approvals", flag_sql)
-    check_success(federation.run_query(query_file), "the run under --allow-detail")
+    query = "SELECT bank, count(*), {} FROM loans GROUP BY 1 ORDER BY 1"
+    for averages in ("avg(n0), avg(n1), avg(n2)", "avg(n0), avg(n1)"):
+        rows = run_sql(federation, query.format(averages))
+        check_condition(len(rows) == 3, f"3 banks with {averages} and no distinct count", rows)
+        expected_rows = [[*row, "300"] for row in rows]
+        check_detail(federation, query.format(f"{averages}, count(DISTINCT borrower)"), expected_rows)
 
 
 def case_distinct_count_among_six_counts(federation: Federation) -> None:
