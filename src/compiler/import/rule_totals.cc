@@ -350,7 +350,8 @@ RuleTotals ListRuleTotals(const Aggregate& aggregate, const PlanPtr& input, cons
   const std::vector<Summand> inner_terms = carrier.ExpandSummands(summands);
   const std::vector<ExpressionPtr> values = ListValues(summands);
   CheckValueCount(inner_terms);
-  std::vector<std::vector<Summand>> groups = ListCancellableColumns(rows, simple_terms);
+  std::vector<std::vector<Summand>> groups =
+      ListCancellableColumns(rows, simple_terms, ListSingleUseColumns(aggregate, rows));
   totals.column_divisions = ListDifferences(groups);
   // Of many terms only pairs are combined, although several can be subtotals of one column.
   const bool is_required = !groups.empty() || ListValues(inner_terms).size() > kMaxCombinedValueCount;

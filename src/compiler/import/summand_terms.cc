@@ -12,6 +12,9 @@ namespace {
 
 using enum Function;
 
+// With a larger constant, or a smaller factor of its column, a factor could be nearly constant.
+constexpr double kMaxConstantRatio = 100;
+
 bool IsDerived(const ExposedRows& rows, const ExpressionPtr& value) {
   return value && Intersects(GetColumns(value), rows.derived_columns);
 }
@@ -69,9 +72,8 @@ std::vector<Summand> ListFactors(const ExposedRows& rows, const ExpressionPtr& v
   return factors;
 }
 
-// The column of a `factor` such as `x` or `1 - x / 100`, or null. A larger constant could dominate it.
+// The column of a `factor` such as `x` or `1 - x / 100`, or null.
 ExpressionPtr FindLinearColumn(const ExposedRows& rows, const ExpressionPtr& factor) {
-  constexpr double kMaxConstantRatio = 100;
   if (IsColumn(factor)) return factor;
   if (!IsCallOf(factor, {kAdd, kSubtract}) || factor->arguments.size() != 2) return nullptr;
   for (const size_t index : {0, 1}) {
@@ -84,6 +86,40 @@ ExpressionPtr FindLinearColumn(const ExposedRows& rows, const ExpressionPtr& fac
   return nullptr;
 }
 
+// The column of a strictly monotone `factor` such as `exp(-x)`, `sqrt(x)` or `pow(1 + x, -5)`, or null.
+ExpressionPtr FindMonotoneColumn(const ExposedRows& rows, const ExpressionPtr& factor) {
+  if (IsCallOf(factor, {kPow})) {
+    const double exponent = std::abs(FindLiteralNumber(factor->arguments[1]).value_or(0));
+    // An even power is not monotone, and a small one is nearly constant.
+    if (!(exponent >= 0.5 && exponent <= kMaxConstantRatio) || std::fmod(exponent, 2) == 0) return nullptr;
+  } else if (!IsCallOf(factor, {kExp, kSqrt, kLn, kLog, kLog2, kLog10}) || factor->arguments.size() != 1) {
+    return nullptr;
+  }
+  Summand operand{.value = factor->arguments[0]};
+  double scale = 1;
+  do {
+    operand = ParseSummand(operand.value, rows.definitions);
+    if (!operand.value || !operand.conditions.empty()) return nullptr;
+    scale *= operand.factor;
+  } while (operand.is_scaled);
+  if (scale < 1 / kMaxConstantRatio || scale > kMaxConstantRatio) return nullptr;
+  if (factor->function == kExp && !IsColumn(operand.value)) return nullptr;  // two scales would multiply
+  return FindLinearColumn(rows, operand.value);
+}
+
+// Counts the reads of each column in `expression`, also through `definitions`. Counts above 1 are not exact.
+void CountColumnReads(const ExpressionPtr& expression, const Substitution& definitions,
+                      std::map<ExpressionPtr, size_t>& visit_counts,
+                      std::map<ColumnId, size_t>& read_counts) {
+  if (++visit_counts[expression] > 2) return;  // definitions share their operands
+  for (const ExpressionPtr& argument : expression->arguments)
+    CountColumnReads(argument, definitions, visit_counts, read_counts);
+  if (!IsColumn(expression)) return;
+  ++read_counts[expression->column];
+  if (const auto entry = definitions.find(expression->column); entry != definitions.end())
+    CountColumnReads(entry->second, definitions, visit_counts, read_counts);
+}
+
 // Whether `term` has no function, such as a quotient, by which its own columns can cancel each other.
 bool IsPolynomial(const ExposedRows& rows, const Summand& term) {
   return std::ranges::all_of(ListAllParts(rows, term), [](const Summand& part) {
@@ -93,10 +129,13 @@ bool IsPolynomial(const ExposedRows& rows, const Summand& term) {
 }
 
 // Finds the columns that are a linear factor of one term, and that no other factor of any term reads. No
-// combination of the terms' totals cancels such a factor.
+// combination of the terms' totals cancels such a factor. Beside one linear factor, a monotone function of
+// one of `single_use_columns` is such a factor too.
 class UniqueFactors {
  public:
-  UniqueFactors(const ExposedRows& rows, const std::vector<Summand>& terms) : rows_(rows) {
+  UniqueFactors(const ExposedRows& rows, const std::vector<Summand>& terms,
+                const ColumnSet& single_use_columns)
+      : rows_(rows), single_use_columns_(single_use_columns) {
     std::vector<ExpressionPtr> values;
     for (const Summand& term : terms) FindOrAppend(values, term.value);
     for (const ExpressionPtr& value : values) {
@@ -111,8 +150,13 @@ class UniqueFactors {
   // Those of `term`, which is one of the terms.
   ColumnSet ListColumns(const Summand& term) const {
     ColumnSet columns;
-    for (const Summand& factor : ListFactors(rows_, term.value)) {
-      const ExpressionPtr column = FindLinearColumn(rows_, factor.value);
+    const std::vector<Summand> factors = ListFactors(rows_, term.value);
+    for (size_t index = 0; index < factors.size(); ++index) {
+      ExpressionPtr column = FindLinearColumn(rows_, factors[index].value);
+      if (!column && factors.size() == 2 && FindLinearColumn(rows_, factors[1 - index].value)) {
+        column = FindMonotoneColumn(rows_, factors[index].value);
+        if (column && !single_use_columns_.contains(column->column)) continue;
+      }
       const auto entry = column ? use_counts_.find(column->column) : use_counts_.end();
       if (entry != use_counts_.end() && entry->second == 1) columns.insert(entry->first);
     }
@@ -121,6 +165,7 @@ class UniqueFactors {
 
  private:
   const ExposedRows& rows_;
+  const ColumnSet& single_use_columns_;
   std::map<ColumnId, size_t> use_counts_;
 };
 
@@ -206,11 +251,28 @@ std::vector<Summand> ListSimpleTerms(const ExposedRows& rows, const Summand& sum
   return terms;
 }
 
+ColumnSet ListSingleUseColumns(const Aggregate& aggregate, const ExposedRows& rows) {
+  if (rows.source->GetIf<Scan>() == nullptr) return {};
+  std::vector<ExpressionPtr> expressions = GetExpressions(aggregate);
+  for (const PlanPtr& node : ListNodes(rows.plan)) {
+    if (node->GetIf<Project>() == nullptr)
+      std::ranges::copy(GetExpressions(node->op), std::back_inserter(expressions));
+  }
+  std::map<ExpressionPtr, size_t> visit_counts;
+  std::map<ColumnId, size_t> read_counts;
+  for (const ExpressionPtr& expression : expressions)
+    CountColumnReads(expression, rows.definitions, visit_counts, read_counts);
+  ColumnSet columns = GetColumns(rows.source);
+  std::erase_if(columns, [&](const ColumnId column) { return read_counts[column] != 1; });
+  return columns;
+}
+
 std::vector<std::vector<Summand>> ListCancellableColumns(const ExposedRows& rows,
-                                                         const std::vector<Summand>& terms) {
+                                                         const std::vector<Summand>& terms,
+                                                         const ColumnSet& single_use_columns) {
   if (std::ranges::all_of(terms, [&](const Summand& term) { return IsProductOfColumns(rows, term); }))
     return {};
-  const UniqueFactors unique_factors(rows, terms);
+  const UniqueFactors unique_factors(rows, terms, single_use_columns);
   std::vector<std::vector<Summand>> groups(1);  // the first one combines all terms
   for (const Summand& term : terms) {
     const ColumnSet unique_columns = unique_factors.ListColumns(term);

@@ -45,11 +45,17 @@ Summand RemoveFactors(const ExposedRows& rows, Summand summand);
 // The terms of `summand` that have no terms themselves, without their factors.
 std::vector<Summand> ListSimpleTerms(const ExposedRows& rows, const Summand& summand);
 
+// The columns of the scan that `aggregate` and its `rows` read exactly once, so that no group, filter or join
+// makes a factor of them constant. Empty above an inner aggregate or a union.
+ColumnSet ListSingleUseColumns(const Aggregate& aggregate, const ExposedRows& rows);
+
 // The groups of the table's numeric columns that can cancel each other within `terms`, which are results of
 // ListSimpleTerms. Each column is under its term's conditions. Empty if all `terms` are products of such
 // columns, which cancel only as they are written. A column is grouped with no other term if it is multiplied
-// or divided by a *unique factor*: another column, or one plus a constant, that no other factor reads.
+// or divided by a *unique factor*: another column, or one plus a constant, that no other factor reads, or a
+// strictly monotone function of such a factor whose column is one of `single_use_columns`.
 std::vector<std::vector<Summand>> ListCancellableColumns(const ExposedRows& rows,
-                                                         const std::vector<Summand>& terms);
+                                                         const std::vector<Summand>& terms,
+                                                         const ColumnSet& single_use_columns = {});
 
 }  // namespace tercet

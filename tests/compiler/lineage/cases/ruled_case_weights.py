@@ -111,6 +111,60 @@ def case_discounted_total_keeps_row(federation: Federation) -> None:
     """Neither total shows the difference of `ead` and `balance`."""
     start_weighted_loans(federation, BANK_RULE)
     check_row_count(federation, 1, "sum(ead * exp(-rate)), sum(balance)")
+    for argument in (
+        "round(ead * exp(-rate * 5), 2)",
+        "ead * ln(1 + rate)",
+        "ead * log(rate)",
+        "ead * sqrt(lgd)",
+        "ead / pow(1 + rate, 5)",
+        "ead * (1 + rate) ** -0.5",
+    ):
+        check_row_count(federation, 1, f"sum({argument}), sum(balance), count(*)")
+    check_row_count(federation, 3, "sum(ead * exp(-rate)), sum(balance)", "loans GROUP BY product")
+
+
+def case_constant_function_hides_no_difference(federation: Federation) -> None:
+    """The query makes each factor known, so the totals show the undrawn amounts of bank 2."""
+    start_weighted_loans(federation, BANK_RULE)
+    for argument in (
+        "ead * exp(0 * rate)",
+        "ead * exp(rate / 1e6)",
+        "ead * exp(rate / 100 / 100 / 100)",
+        "ead * pow(rate, 0)",
+        "ead * pow(rate, 1e-6)",
+        "ead * exp(sign(rate))",
+        "ead * exp(round(rate))",
+        "ead * exp(rate::INTEGER)",
+        "ead * exp(if(rate > 5, rate, 0))",
+        "ead * exp(rate) * exp(-rate)",
+        "exp(lgd) * ead / exp(lgd::VARCHAR::DOUBLE)",
+    ):
+        check_row_count(federation, 0, f"sum({argument}), sum(balance)")
+    calls = "sum(ead * exp(-rate)), sum(balance)"
+    for source in (
+        "loans GROUP BY rate",
+        "loans WHERE rate < 0.015",
+        "(SELECT ead, balance, rate, rate * 100 AS percent FROM loans) WHERE percent < 1.5",
+        "loans JOIN (VALUES (0.01e0)) AS rates(rate) USING (rate)",
+        "(SELECT bank, rate, sum(ead) ead, sum(balance) balance FROM loans WHERE rate < 0.015 GROUP BY ALL)",
+    ):
+        check_row_count(federation, 0, calls, source)
+    check_row_count(federation, 0, "sum(ead * exp(-rate)), sum(balance * exp(-rate))")
+    check_row_count(
+        federation, 0, "sum(ead * exp(-rate)) FILTER (rate < 0.015), sum(balance) FILTER (rate < 0.015)"
+    )
+
+
+def case_shared_factors_keep_row(federation: Federation) -> None:
+    """No combination of the totals shows the difference of `ead` and `balance`."""
+    start_weighted_loans(federation, BANK_RULE)
+    check_row_count(federation, 1, "sum(ead * (1 - lgd)), sum(ead * rate * lgd), sum(balance)")
+
+
+def case_function_of_filtered_column_keeps_row(federation: Federation) -> None:
+    """`rate` still has six values."""
+    start_weighted_loans(federation, BANK_RULE)
+    check_row_count(federation, 1, "sum(ead * exp(-rate)), sum(balance)", "loans WHERE rate > 0.015")
 
 
 def case_null_in_constant_expression(federation: Federation) -> None:

@@ -1,7 +1,7 @@
 """The rare weights that a rule must detect beside other totals, and what `approve` says of them."""
 
 from loan_federation import approve_file, fetch_part, make_feedback_sql, run_sql, start_loan_federation
-from ruled_case_weights import CUSTOMER_RULE, check_row_count, start_weighted_loans
+from ruled_case_weights import BANK_RULE, CUSTOMER_RULE, check_row_count, start_weighted_loans
 from support import Federation, check_condition
 
 RISK_WEIGHT = "CASE product WHEN 'mortgage' THEN 0.35 WHEN 'auto' THEN 0.75 ELSE 1.2 END"
@@ -70,6 +70,13 @@ def case_rare_weights_on_both_sides(federation: Federation) -> None:
     start_weighted_loans(federation, CUSTOMER_RULE)
     weight = "CASE WHEN sector = 'shipping' THEN 1.5 WHEN ead = 1296 THEN 0.5 ELSE 0.75 END"
     check_row_count(federation, 0, f"sum(ead * {weight}), sum(ead)", "loans WHERE bank = 1")
+
+
+def case_factor_that_is_a_group_key(federation: Federation) -> None:
+    """The first total, divided by its group's factor, minus the second, is the undrawn amount of bank 2."""
+    start_weighted_loans(federation, BANK_RULE)
+    check_row_count(federation, 0, "rate, sum(ead), sum(balance)", "loans GROUP BY rate")
+    check_row_count(federation, 0, "rate, sum(ead * (1 + rate)), sum(balance)", "loans GROUP BY rate")
 
 
 def case_function_in_group_of_five_rows(federation: Federation) -> None:
