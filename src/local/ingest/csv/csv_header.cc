@@ -33,26 +33,23 @@ bool IsInexactInteger(const CsvColumn& column, std::string_view text) {
   return true;
 }
 
-// Whether at most half of the values that `rows` give `column` are invalid, not counting undeclared NULL
-// texts, and no integer is inexact. A DECIMAL may be, since exporters write floating-point rounding errors.
+// False only if the first of `rows` gives `column` an invalid value and no other gives it a valid one, or if
+// an integer is inexact. A DECIMAL may be, since exporters write floating-point rounding errors.
 bool MayFitColumn(const CsvColumns& columns, const CsvColumn& column,
                   const std::vector<std::span<const CsvField>>& rows) {
   constexpr auto kNullTexts = std::to_array<std::string_view>(
       {"na", "n/a", "#n/a", "<na>", "nan", "nat", "none", "null", "\\n", "-", ".", "?"});
   if (!column.field) return true;
-  ValueCounts counts;
+  const std::optional<std::string_view> first_text = columns.GetText(rows.front(), column);
+  bool may_fit = first_text ? std::ranges::count(kNullTexts, ConvertToLowerCase(std::string(*first_text))) > 0
+                            : column.definition.is_nullable;
   for (const std::span<const CsvField> fields : rows) {
     const std::optional<std::string_view> text = columns.GetText(fields, column);
-    if (!text) {
-      counts.invalid_count += column.definition.is_nullable ? 0 : 1;
-    } else if (column.parser.GetSpellingCount() == 0 || column.parser.HasSpelling(*text)) {
-      if (IsInexactInteger(column, *text)) return false;
-      ++counts.valid_count;
-    } else if (std::ranges::count(kNullTexts, ConvertToLowerCase(std::string(*text))) == 0) {
-      ++counts.invalid_count;
-    }
+    if (!text || (column.parser.GetSpellingCount() > 0 && !column.parser.HasSpelling(*text))) continue;
+    if (IsInexactInteger(column, *text)) return false;
+    may_fit = true;
   }
-  return counts.invalid_count <= counts.valid_count;
+  return may_fit;
 }
 
 class HeaderReader {

@@ -60,8 +60,9 @@ bool IsTotalWord(std::string_view word) {
 }
 
 bool IsMeanWord(std::string_view word) {
+  // The Italian and Spanish "media" is omitted, since it is also a sector and a part of company names.
   constexpr auto kWords = std::to_array<std::string_view>(
-      {"average", "avg", "mean", "durchschnitt", "mittelwert", "moyenne", "promedio", "media", "gemiddelde"});
+      {"average", "avg", "mean", "durchschnitt", "mittelwert", "moyenne", "promedio", "gemiddelde"});
   return std::ranges::any_of(kWords, [&](std::string_view expected) {
     return std::ranges::equal(word, expected, {}, ConvertLetterToLowerCase);
   });
@@ -95,6 +96,24 @@ double GetDecimalStep(__int128 number) {
   double step = 1;
   for (; number % 10 == 0; number /= 10) step *= 10;
   return step;
+}
+
+// The smallest difference of `numbers`, if all differences are its multiples but for rounding to `unit`, as
+// for amounts that are a quantity times a price. Otherwise `unit`.
+double EstimateStep(std::vector<__int128> numbers, double unit) {
+  std::ranges::sort(numbers);
+  std::vector<double> gaps;
+  for (size_t index = 1; index < numbers.size(); ++index) {
+    if (numbers[index] != numbers[index - 1])
+      gaps.push_back(
+          static_cast<double>(static_cast<unsigned __int128>(numbers[index]) - numbers[index - 1]));
+  }
+  if (gaps.empty()) return unit;
+  const double step = std::ranges::min(gaps);
+  const auto is_multiple = [&](double gap) {
+    return std::abs(std::remainder(gap, step)) <= std::min(unit * (gap / step + 1), step / 10);
+  };
+  return std::ranges::all_of(gaps, is_multiple) ? step : unit;
 }
 
 bool IsNullField(const CsvFormat& format, const CsvField& field) {
@@ -238,8 +257,9 @@ class TotalFinder {
     return rows;
   }
 
-  // Zero unless `number` is the rounded mean of `sum`. Otherwise the number of equally round values within
-  // one standard deviation of the summands. It is at least 1.
+  // Zero unless `number` is the rounded mean of `sum`. Otherwise the number of possible values within
+  // one standard deviation of the summands, or within `number` if that is less, as when they cancel. It is at
+  // least 1.
   double GetMeanOdds(__int128 number, const NumberSum& sum) const {
     if (sum.count == 0) return 0;
     const __int128 mean = static_cast<__int128>(sum.value) / static_cast<__int128>(sum.count);
@@ -250,9 +270,11 @@ class TotalFinder {
         std::pow(GetMagnitude(mean) + 1, 2);
     // A number that other rows have, such as a price, is as likely as its frequency shows.
     if (variance <= 0 || std::ranges::count(profile_.groups.first_numbers, number) > 1) return 1;
-    const double step =
-        std::max({GetDecimalStep(number), static_cast<double>(profile_.step), GetMagnitude(number - mean)});
-    return std::max(std::sqrt(variance) / step, 1.0);
+    std::vector<__int128> numbers = profile_.groups.first_numbers;
+    numbers.push_back(number);
+    const double step = std::max({GetDecimalStep(number), GetMagnitude(number - mean),
+                                  EstimateStep(std::move(numbers), static_cast<double>(profile_.step))});
+    return std::max(std::min(std::sqrt(variance), GetMagnitude(number)) / step, 1.0);
   }
 
   void AddLine(uint64_t line_number) {

@@ -300,14 +300,18 @@ TEST(CsvConversionTest, RefusesASurplusFieldThatMayBeAnIndexOfAnyType) {
   const std::string columns = "id VARCHAR, amount DECIMAL(9,2), note VARCHAR";
   for (const std::string rows :
        {"0,17,NA,\n", "0,17,late,\n1,18,5.50,\n2,19,6.50,\n", "0.5,17,1200.5,\n", "-1,17,1200.5,\n",
-        "2026-12-31,17,1200.5,\n", "K1,17,1200.5,\n", "0,1,,,\n"}) {
+        "2026-12-31,17,1200.5,\n", "K1,17,1200.5,\n", "0,1,,,\n", "0,17,late,\n1,18,5,\n2,19,paid,\n",
+        "0,17,1200.5,\n1,18,missing,\n2,19,missing,\n", "0,17,,\n1,18,--,\n"}) {
     EXPECT_THAT(ReadCsv(columns, "id,amount,note\n" + rows, {.escape = "\""}),
                 HasSubstr("starts with its name or index"))
         << rows;
   }
   EXPECT_THAT(ReadCsv("a INTEGER, b DATE, c DATE", "a,b,c\n0,,,\n1,,,\n"), HasSubstr("line 2 has 4 fields"));
-  EXPECT_EQ(ReadCsv(columns, "id,amount,note\n0,17,late,\n1,18,5,\n2,19,paid,\n", {.escape = "\""}),
-            "0|17.00|late\n1|18.00|5\n2|19.00|paid\n");
+  EXPECT_THAT(ReadCsv("id INTEGER, amount DECIMAL(9,2) NOT NULL, note VARCHAR",
+                      "id,amount,note\n0,17,,\n1,18,1200.5,\n2,19,,\n", {.escape = "\""}),
+              HasSubstr("starts with its name or index"));
+  EXPECT_EQ(ReadCsv(columns, "id,amount,note\n0,17,late,\n1,18,,\n2,19,paid,\n", {.escape = "\""}),
+            "0|17.00|late\n1|18.00|NULL\n2|19.00|paid\n");
 }
 
 TEST(CsvConversionTest, AcceptsATrailingSeparatorIfARowNameWouldGiveAnInvalidInteger) {

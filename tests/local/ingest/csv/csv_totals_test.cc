@@ -126,6 +126,33 @@ TEST(CsvTotalsTest, StoresANameWithAverageThatHasTheMeanOfSimilarNumbers) {
         << first_rows;
 }
 
+TEST(CsvTotalsTest, StoresARowOfTheSectorMediaThatHasTheMeanOfTheRowsAbove) {
+  const Group north("North", 12);
+  const std::string rows = north.rows + FormatTotal("Acme,Media", north.cents / 12) + Group("South", 15).rows;
+  EXPECT_THAT(ReadCsv(kColumns, fmt::format("{}{}", kHeader, rows)), HasRowCount(28));
+}
+
+TEST(CsvTotalsTest, StoresARoundedMultipleOfAPriceThatIsTheMeanOfTheRowsAbove) {
+  const auto format_invoices = [](const std::string& labels, const std::vector<double>& quantities) {
+    std::string rows;
+    for (const double quantity : quantities)
+      rows += fmt::format("{},{:.2f}\n", labels, quantity * 249.99 * 1.19);
+    return rows;
+  };
+  const std::string last_rows = format_invoices("b,Retail", {3, 12, 5, 20, 3, 9, 14, 1, 6, 25});
+  const std::string rows =
+      format_invoices("a,Retail", {2, 10, 1, 15}) + format_invoices("a,Above Average", {7}) + last_rows;
+  EXPECT_THAT(ReadCsv(kColumns, fmt::format("{}{}", kHeader, rows)), HasRowCount(15));
+  ExpectRefusedTotal(format_invoices("a,Retail", {2, 10, 1, 15, 4, 8, 11}),
+                     format_invoices("a,Average", {51.0 / 7}), last_rows);
+}
+
+TEST(CsvTotalsTest, StoresASmallPostingThatIsTheMeanOfCancellingOnes) {
+  const std::string rows = "a,a,48211.37\na,b,-48211.37\na,c,9.03\na,Above Average,3.01\n";
+  EXPECT_THAT(ReadCsv(kColumns, fmt::format("{}{}{}", kHeader, rows, Group("South", 10).rows)),
+              HasRowCount(14));
+}
+
 TEST(CsvTotalsTest, RefusesATotalOfSmallNumbers) {
   ExpectRefusedTotal("", "Bank,Book,220\n", "a,a,10\na,b,20\na,c,30\na,d,40\na,e,50\na,f,70\n");
   ExpectRefusedTotal("", "All,,9\n", "North,a,4\nNorth,b,5\nNorth,c,0\n");

@@ -1,7 +1,7 @@
 """A data row is not taken for a total, nor a trailing separator for a split value."""
 
 from declared_formats import add_declared
-from support import Federation, check_rows, check_success, is_refusal
+from support import Federation, check_condition, check_rows, check_success, is_refusal
 
 SCHEMA = "CREATE TABLE t (id INTEGER NOT NULL, position INTEGER, closed_day INTEGER);"
 ROWS = "".join(f"{index},{(-1) ** index * 50},1\n" for index in range(100))
@@ -62,9 +62,12 @@ def case_trailing_separator_after_date_and_integer(federation: Federation) -> No
 
 
 def case_trailing_separator_after_decimal_and_integer(federation: Federation) -> None:
-    """`5.25,10` is no split number either, but 5.25 may be an index unless `quantity` is NOT NULL."""
-    content = "price,quantity\n5.25,10,\n6.75,7,\n"
-    check_row_count(federation, "price DECIMAL(9,2), quantity INTEGER NOT NULL", content, 2)
+    """`5.25,10` is no split number either, unlike `5,10`. The column `day` excludes an index."""
+    content = "day,price,quantity\n2026-12-30,5.25,10,\n2026-12-31,6.75,7,\n"
+    check_row_count(federation, "day DATE, price DECIMAL(9,2), quantity INTEGER", content, 2)
+    file_name = federation.write_file("split.csv", "day,price,quantity\n2026-12-30,5,10,\n2026-12-31,6,7,\n")
+    result = federation.add_snapshot("b", "t", file_name)
+    check_condition(is_refusal(result, "quote each value"), "a refusal of the split number", result)
 
 
 def case_quoted_null_text_in_boolean(federation: Federation) -> None:

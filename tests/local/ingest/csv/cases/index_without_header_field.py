@@ -29,3 +29,13 @@ def case_null_text_in_first_row(federation: Federation) -> None:
     file_name = federation.write_file("t.csv", "id,amount,note\n0,17,NA,\n1,18,1200.5,\n")
     result = federation.add_snapshot("b", "t", file_name, "--escape", '"')
     check_condition(is_refusal(result, "name or index"), "a refusal that mentions the index", result)
+
+
+def case_unlisted_null_text_in_most_rows(federation: Federation) -> None:
+    """pandas with index_label=False and na_rep="missing"; the last column has only empty texts."""
+    schema = "CREATE TABLE t (id INTEGER, amount DECIMAL(9,2), note VARCHAR);"
+    federation.start_nodes(schema, '[tables.t]\nowners = ["b"]\n')
+    content = "id,amount,note\n0,17,1200.5,\n1,18,missing,\n2,19,missing,\n"
+    file_name = federation.write_file("t.csv", content)
+    result = federation.add_snapshot("b", "t", file_name, "--quote", '"', "--escape", '"', "--null-text", "")
+    check_condition(is_refusal(result, "name or index"), "a refusal that mentions the index", result)
