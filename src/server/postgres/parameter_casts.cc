@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <span>
 
 #include "common/duckdb.h"
@@ -107,34 +108,88 @@ std::string EvaluateTextCall(DuckDbConnection& connection, const TextCall& call)
   }
 }
 
-// Checks the result of each call as if it were a parameter.
-void CheckTextCalls(PublicDatabase& database, const std::string& sql,
-                    const std::vector<std::string>& literals) {
-  const std::vector<TextCall> calls = ListTextCalls(sql, literals);
-  if (calls.empty()) return;
-  DuckDbConnection connection{DuckDbDatabase()};
-  // The other literals have passed the checks, and so become part of the text.
-  const auto bind_text = [&](std::string_view text) { return BindParameters(text, literals); };
-  for (const TextCall& call : calls) {
-    const std::string literal = EvaluateTextCall(connection, call);
-    if (CountLiteralFractionDigits(literal) == 0) continue;
-    const size_t offset = call.source.data() - sql.data();
-    const std::string call_sql = bind_text(sql.substr(0, offset)) + " ($1::VARCHAR) " +
-                                 bind_text(sql.substr(offset + call.source.size()));
+// Checks the result of each text call as if it were a parameter.
+class TextCallCheck {
+ public:
+  TextCallCheck(PublicDatabase& database, std::string_view sql, const std::vector<std::string>& literals)
+      : database_(database), sql_(sql), literals_(literals) {}
+
+  void CheckCalls() const {
+    std::vector<TextCall> calls = ListTextCalls(sql_, literals_);
+    if (calls.empty()) return;
+    DuckDbConnection connection{DuckDbDatabase()};
+    std::vector<CallResult> results;
+    for (TextCall& call : calls) {
+      std::string literal = EvaluateTextCall(connection, call);
+      if (CountLiteralFractionDigits(literal) > 0) results.push_back({std::move(call), std::move(literal)});
+    }
+    if (!results.empty()) CheckResults(results);
+  }
+
+ private:
+  struct CallResult {
+    TextCall call;
+    std::string literal;
+  };
+  // The length and the new text of parts of sql_, by their start.
+  using Replacements = std::map<const char*, std::pair<size_t, std::string>>;
+
+  static void AddReplacement(Replacements& replacements, std::string_view source, std::string text) {
+    replacements[source.data()] = {source.size(), std::move(text)};
+  }
+
+  // Bisects `results`, so that the calls of a long list take one check together.
+  void CheckResults(std::span<const CallResult> results) const {
+    Replacements replacements;
+    std::vector<std::string> values;
+    for (const CallResult& result : results) {
+      values.push_back(result.literal);
+      AddReplacement(replacements, result.call.source, fmt::format("(${}::VARCHAR)", values.size()));
+    }
+    if (!HasRounding(std::move(replacements), values)) return;
+    if (results.size() > 1) {
+      CheckResults(results.first(results.size() / 2));
+      CheckResults(results.subspan(results.size() / 2));
+      return;
+    }
+    const TextCall& call = results.front().call;
+    if (!call.alias_reference.empty()) {
+      // The binder decides whether the reference reads the parameter, or a column of the same name.
+      Replacements alias_replacements;
+      AddReplacement(alias_replacements, call.alias_definition, "$1");
+      AddReplacement(alias_replacements, call.source, fmt::format("({})", call.alias_reference));
+      if (!HasRounding(std::move(alias_replacements), values)) return;
+    }
+    throw PostgresError(
+        sqlstate::kIndeterminateDatatype,
+        fmt::format("the text {:.60}, which a function takes from parameter ${}, would be rounded; cast the "
+                    "function's result to DECIMAL(18,6), FLOAT8 or TIMESTAMP",
+                    values.front(), call.parameter_index + 1));
+  }
+
+  // `values` are the parameters of `replacements`. literals_ have passed the checks, and become part of the text.
+  bool HasRounding(Replacements replacements, const std::vector<std::string>& values) const {
+    std::string sql;
+    const char* copied_end = sql_.data();
+    replacements[sql_.data() + sql_.size()] = {};
+    for (const auto& [start, replacement] : replacements) {
+      if (start < copied_end) continue;
+      sql += fmt::format("{} {} ", BindParameters(std::string_view(copied_end, start), literals_), replacement.second);
+      copied_end = start + replacement.first;
+    }
     try {
-      CheckRounding(database, WidenNarrowingCasts(database, call_sql, {literal}, /*permits_widening=*/false),
-                    {literal});
+      CheckRounding(database_, WidenNarrowingCasts(database_, sql, values, /*permits_widening=*/false), values);
+      return false;
     } catch (const PostgresError& error) {
       if (error.GetCode() != sqlstate::kIndeterminateDatatype) throw;
-      throw PostgresError(
-          sqlstate::kIndeterminateDatatype,
-          fmt::format(
-              "the text {:.60}, which a function takes from parameter ${}, would be rounded; cast the "
-              "function's result to DECIMAL(18,6), FLOAT8 or TIMESTAMP",
-              literal, call.parameter_index + 1));
+      return true;
     }
   }
-}
+
+  PublicDatabase& database_;
+  const std::string_view sql_;
+  const std::vector<std::string>& literals_;
+};
 
 // The members of a WidenedStatement, or the message of a PostgresError.
 json AddRequestedCasts(const json& request) {
@@ -157,7 +212,7 @@ json AddRequestedCasts(const json& request) {
     const std::string sql =
         WidenNarrowingCasts(database, request.at("sql"), search.GetLiterals(), reads_answer_tables);
     CheckRounding(database, sql, search.GetLiterals());
-    CheckTextCalls(database, sql, search.GetLiterals());
+    TextCallCheck(database, sql, search.GetLiterals()).CheckCalls();
     return {{"literals", search.GetLiterals()}, {"sql", request.at("sql") == sql ? "" : sql}};
   } catch (const PostgresError& error) {
     return error.what();

@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 #include <span>
+#include <utility>
 
 #include "common/ascii.h"
 #include "server/postgres/parameters.h"
@@ -14,7 +15,7 @@ namespace {
 
 using enum SqlToken::Kind;
 using Tokens = std::span<const SqlToken>;
-using Aliases = std::map<std::string, size_t>;  // the index of a parameter, by lower-case name
+using Aliases = std::map<std::string, std::string_view>;  // the token of a parameter, by lower-case name
 
 // Bounds the time for a statement with deeply nested calls.
 constexpr size_t kMaxCallTokenCount = 256;
@@ -37,7 +38,7 @@ Aliases ListAliases(Tokens tokens) {
     const bool has_cast = tokens.size() > 5 && tokens[1].Matches(":") && IsTextTypeName(tokens[3]);
     const Tokens alias = tokens.subspan(has_cast ? 4 : 1);
     if (alias[0].Matches("as"))
-      aliases[ConvertToLowerCase(alias[1].GetValue())] = CountParameters(tokens[0].text) - 1;
+      aliases[ConvertToLowerCase(alias[1].GetValue())] = tokens[0].text;
   }
   return aliases;
 }
@@ -47,32 +48,44 @@ std::optional<TextCall> TakeTextCall(Tokens& tokens, const Aliases& aliases,
                                      const std::vector<std::string>& literals) {
   std::string expression;
   std::optional<size_t> text_index;
+  TextCall call;
+  size_t qualifier_token_count = 0;
   int depth = 0;
   for (size_t index = 0; index + 1 < tokens.size() && index < kMaxCallTokenCount; ++index) {
     const SqlToken& token = tokens[index];
     const bool is_name = token.kind == kWord || token.kind == kQuotedIdentifier;
     if (is_name && tokens[index + 1].Matches(".")) {
-      ++index;  // a qualifier
+      ++index;
+      qualifier_token_count += 2;
       continue;
     }
+    const size_t start_index = index - std::exchange(qualifier_token_count, 0);
+    std::string_view alias_definition;
     std::optional<size_t> parameter_index;
     if (token.kind == kParameter) parameter_index = CountParameters(token.text) - 1;
     if (is_name && !StartsTextCall(tokens.subspan(index)) && !IsTextTypeName(token) &&
         !token.Matches("from") && !token.Matches("for")) {
       const auto alias = aliases.find(ConvertToLowerCase(token.GetValue()));
       if (alias == aliases.end() || tokens[index + 1].Matches("(")) return std::nullopt;
-      parameter_index = alias->second;
+      alias_definition = alias->second;
+      parameter_index = CountParameters(alias_definition) - 1;
     }
     const std::string_view text = parameter_index ? literals.at(*parameter_index) : token.text;
-    if (parameter_index && text.starts_with('\'') &&
-        text.find_first_of("123456789") != std::string_view::npos)
-      text_index = text_index.value_or(*parameter_index);
+    if (!text_index && parameter_index && text.starts_with('\'') &&
+        text.find_first_of("123456789") != std::string_view::npos) {
+      text_index = parameter_index;
+      call.alias_definition = alias_definition;
+      if (!alias_definition.empty())
+        call.alias_reference = GetSourceText(tokens.first(index + 1).subspan(start_index));
+    }
     expression.append(token.separator.empty() && token.kind == kSymbol ? "" : " ").append(text);
     if (token.Matches("(") || token.Matches("[")) ++depth;
     if ((!token.Matches(")") && !token.Matches("]")) || --depth > 0 || tokens[index + 1].Matches("["))
       continue;
     if (!text_index) return std::nullopt;
-    TextCall call{GetSourceText(tokens.first(index + 1)), std::move(expression), *text_index};
+    call.source = GetSourceText(tokens.first(index + 1));
+    call.expression = std::move(expression);
+    call.parameter_index = *text_index;
     tokens = tokens.subspan(index + 1);
     return call;
   }

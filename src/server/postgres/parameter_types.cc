@@ -6,6 +6,7 @@
 #include <charconv>
 #include <cmath>
 #include <limits>
+#include <ranges>
 #include <set>
 #include <span>
 #include <utility>
@@ -93,6 +94,35 @@ bool ExceedsFloatPrecision(std::string_view literal) {
   std::from_chars(literal.data(), literal.data() + literal.size(), value);
   return std::isfinite(value) &&
          (std::abs(value) > std::numeric_limits<float>::max() || static_cast<float>(value) != value);
+}
+
+// The DECIMAL with the digits of `literal` if that is a finite DOUBLE, or else `literal`.
+std::string ConvertToExactLiteral(const std::string& literal) {
+  constexpr std::string_view kPrefix = "DOUBLE '";
+  if (!literal.starts_with(kPrefix)) return literal;
+  double value = 0;
+  std::from_chars(literal.data() + kPrefix.size(), literal.data() + literal.size(), value);
+  if (!std::isfinite(value)) return literal;
+  return fmt::format("({:.{}f})", value, std::max<size_t>(CountLiteralFractionDigits(literal), 1));
+}
+
+// `sql` with each CastWidening that binds. A DOUBLE among `literals` counts as the DECIMAL with its digits.
+std::string WidenNumericCasts(PublicDatabase& database, std::string sql, const std::vector<std::string>& literals) {
+  std::vector<std::string> exact_literals;
+  std::ranges::transform(literals, std::back_inserter(exact_literals), ConvertToExactLiteral);
+  while (const auto widening =
+             FindCastWidening(database, exact_literals, std::bind_front(BindParameters, sql), kNumericNames)) {
+    const std::vector<SqlToken> names = ListUnsizedTypeNames(sql, kNumericNames);
+    std::string widened_sql = sql;
+    for (const size_t index : widening->type_name_indexes | std::views::reverse) {
+      const std::string_view name = names.at(index).text;
+      widened_sql.replace(name.data() - sql.data(), name.size(), " " + widening->type);
+    }
+    const std::string plan = database.SerializePlan(BindParameters(widened_sql, literals));
+    if (!json::parse(plan, nullptr, /*allow_exceptions=*/false).contains("plans")) break;
+    sql = std::move(widened_sql);
+  }
+  return sql;
 }
 
 std::vector<ParameterType> InferInChildProcess(const BindingInput& input,
@@ -226,16 +256,9 @@ std::string WidenNarrowingCasts(PublicDatabase& database, std::string sql,
     if (ListUnsizedTypeNames(sql, type_names).empty()) return;
     if (const auto index = FindParameterUnderCast(database, literals, bind_literals, is_rounded, type_names))
       throw make_error(*index);
-    while (const auto cast =
-               FindCastOfProduct(database, literals, bind_literals, is_rounded_factor, type_names)) {
-      if (!permits_widening || cast->exact_type.empty()) throw make_error(cast->parameter_index);
-      const std::string_view name = ListUnsizedTypeNames(sql, type_names).at(cast->type_name_index).text;
-      sql.replace(name.data() - sql.data(), name.size(), " " + cast->exact_type);
-      // An output no longer equals its GROUP BY expression, for example.
-      if (!json::parse(database.SerializePlan(bind_literals(literals)), nullptr, /*allow_exceptions=*/false)
-               .contains("plans"))
-        throw make_error(cast->parameter_index);
-    }
+    if (permits_widening && type_names == kNumericNames) sql = WidenNumericCasts(database, sql, literals);
+    if (const auto index = FindFactorUnderCast(database, literals, bind_literals, is_rounded_factor, type_names))
+      throw make_error(*index);
   };
   check_type(kNumericNames, ExceedsDefaultScale, CountLiteralFractionDigits,
              "NUMERIC, which has 3 decimal digits in DuckDB", "DECIMAL(18,6) or FLOAT8");

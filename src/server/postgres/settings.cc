@@ -7,6 +7,7 @@
 #include <charconv>
 #include <regex>
 #include <set>
+#include <span>
 #include <sstream>
 
 #include "common/ascii.h"
@@ -91,6 +92,35 @@ bool IsUtcName(const std::string& time_zone) {
   return std::regex_match(time_zone, kPattern);
 }
 
+bool HasZoneFormat(std::span<const SqlToken> tokens) {
+  return std::ranges::any_of(tokens, [](const SqlToken& token) {
+    return token.kind == SqlToken::Kind::kString && ConvertToLowerCase(token.GetValue()).find("%z") != std::string::npos;
+  });
+}
+
+// The tokens that can hold the format of the call of strptime at `call_index`: the format itself if it is
+// one string, or else all.
+std::span<const SqlToken> SelectFormatTokens(std::span<const SqlToken> tokens, size_t call_index) {
+  int depth = 0;
+  for (size_t index = call_index + 1; index < tokens.size(); ++index) {
+    if (tokens[index].Matches("(")) ++depth;
+    if (!tokens[index].Matches(")") || --depth > 0) continue;
+    const bool is_constant = tokens[index - 1].kind == SqlToken::Kind::kString && tokens[index - 2].Matches(",");
+    return is_constant ? tokens.subspan(index - 1, 1) : tokens;
+  }
+  return tokens;
+}
+
+// Whether the name at `index` can be a type, and not only a column or an alias. `call_name` is the token before
+// the innermost open parenthesis.
+bool IsTypePosition(std::span<const SqlToken> tokens, size_t index, const SqlToken& call_name) {
+  static const std::set<std::string> kNestedTypes = {"map", "row", "struct", "union"};
+  if (tokens[index + 1].kind == SqlToken::Kind::kString || kNestedTypes.contains(call_name.GetValue())) return true;
+  while (index >= 2 && tokens[index - 1].Matches(".")) index -= 2;  // a qualifier
+  return index > 0 && (tokens[index - 1].Matches(":") ||
+                       (tokens[index - 1].Matches("as") && (call_name.Matches("cast") || call_name.Matches("try_cast"))));
+}
+
 // Whether `sql` names a type with a time zone, or an operation that returns one.
 bool ReadsTimeZone(const std::string& sql) {
   static const std::set<std::string> kTypes = {"timestamptz", "timetz", "timestamp with time zone",
@@ -99,23 +129,23 @@ bool ReadsTimeZone(const std::string& sql) {
   std::vector<SqlToken> tokens = TokenizeSql(sql);
   const size_t token_count = tokens.size();
   tokens.resize(token_count + 2);
-  bool parses_timestamp = false;
-  bool has_zone_format = false;
+  std::vector<SqlToken> call_names(1);  // by open parenthesis
   for (size_t index = 0; index < token_count; ++index) {
     const SqlToken& token = tokens[index];
+    if (token.kind == SqlToken::Kind::kString) continue;
+    if (token.Matches("(")) call_names.push_back(index > 0 ? tokens[index - 1] : SqlToken());
+    if (token.Matches(")") && call_names.size() > 1) call_names.pop_back();
     const std::string name = ConvertToLowerCase(token.GetValue());
-    if (token.kind == SqlToken::Kind::kString) {
-      has_zone_format |= name.find("%z") != std::string::npos;
-      continue;
-    }
     const bool is_call = tokens[index + 1].Matches("(");
-    parses_timestamp |= is_call && (name == "strptime" || name == "try_strptime");
-    if (kTypes.contains(name) || (is_call && kFunctions.contains(name)) ||
+    if (is_call && (name == "strptime" || name == "try_strptime") && HasZoneFormat(SelectFormatTokens(tokens, index)))
+      return true;
+    if ((kTypes.contains(name) && (token.kind == SqlToken::Kind::kWord || IsTypePosition(tokens, index, call_names.back()))) ||
+        (is_call && kFunctions.contains(name)) ||
         ((token.Matches("with") || token.Matches("at")) && tokens[index + 1].Matches("time") &&
          tokens[index + 2].Matches("zone")))
       return true;
   }
-  return parses_timestamp && has_zone_format;
+  return false;
 }
 
 }  // namespace

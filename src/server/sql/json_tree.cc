@@ -24,6 +24,26 @@ bool IsDateMacroArgument(const json& operand, const std::string& sql) {
   return name != tokens.rbegin() && name != tokens.rend() && name->Matches("date");
 }
 
+// The casts among the descendants of `node` that belong to no nested SELECT.
+void AppendOwnCasts(const json& node, std::vector<const json*>& casts) {
+  for (const json& child : node) {
+    if (!child.is_structured() || (child.contains("type") && child.at("type") == "SELECT_NODE")) continue;
+    if (child.contains("class") && child.at("class") == "CAST") casts.push_back(&child);
+    AppendOwnCasts(child, casts);
+  }
+}
+
+json RemoveLocationsAndAliases(json node) {
+  if (node.is_object()) {
+    node.erase("query_location");
+    node.erase("alias");
+  }
+  for (json& child : node) {
+    if (child.is_structured()) child = RemoveLocationsAndAliases(std::move(child));
+  }
+  return node;
+}
+
 }  // namespace
 
 std::vector<const json*> ListNodes(const json& tree, const char* key, const char* value) {
@@ -59,6 +79,23 @@ bool IsReferencedCast(const json& cast, const std::string& sql) {
   using enum SqlToken::Kind;
   return (tokens[0].kind == kNumber || tokens[0].kind == kWord || tokens[0].kind == kQuotedIdentifier) &&
          !tokens[1].Matches("(");
+}
+
+std::vector<const json*> ListWrittenCasts(const json& syntax_tree, const json& cast, const std::string& sql) {
+  const bool is_explicit = IsExplicitCast(cast, sql);
+  if (!is_explicit && !IsReferencedCast(cast, sql)) return {};
+  const json::json_pointer location(is_explicit ? "/query_location" : "/child/query_location");
+  for (const json* select : ListNodes(syntax_tree, "type", "SELECT_NODE")) {
+    std::vector<const json*> casts;
+    AppendOwnCasts(*select, casts);
+    const auto written = std::ranges::find(casts, cast.value(location, json()),
+                                           [&](const json* node) { return node->value(location, json()); });
+    if (written == casts.end()) continue;
+    const json expression = RemoveLocationsAndAliases(**written);
+    std::erase_if(casts, [&](const json* node) { return RemoveLocationsAndAliases(*node) != expression; });
+    return casts;
+  }
+  return {};
 }
 
 SqlToken FindUnsizedTypeName(const json& cast, const std::string& sql) {

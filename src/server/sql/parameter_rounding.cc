@@ -23,12 +23,14 @@ constexpr const char* kDigits = "0123456789";
 // Of a NUMERIC without a precision.
 constexpr int kDefaultIntegerDigits = 15;
 constexpr int kDefaultScale = 3;
-constexpr int kMaxPrecision = 38;
+// Of a CastWidening. Leaves a sum 20 integer digits.
+constexpr int kMaxWidenedScale = 18;
 
 struct CheckedCasts {
   // The explicit casts to these types without a precision, or the implicit casts if it is empty.
   std::set<std::string> type_names;
-  bool includes_products = false;  // as in FindCastOfProduct
+  bool includes_products = false;  // as in FindFactorUnderCast
+  bool is_widening = false;        // every cast of a DECIMAL to DECIMAL(18,3) counts, and no other
 };
 
 const json& GetType(const json& expression) {
@@ -85,8 +87,11 @@ bool HasDefaultPrecision(const json& type) {
 
 bool RoundsWithinDefaultScale(const json& expression) {
   if (expression.value("name", json()) != "round") return false;
-  const json digit_count = expression.value(json::json_pointer("/children/1/value/value"), json());
-  return expression.at("children").size() == 1 || (digit_count.is_number() && digit_count <= kDefaultScale);
+  if (expression.at("children").size() == 1) return true;
+  const json* argument = &expression.at("children").at(1);
+  while (argument->at("expression_class") == "BOUND_CAST") argument = &argument->at("child");
+  const json digit_count = argument->value(json::json_pointer("/value/value"), json());
+  return digit_count.is_number() && digit_count <= kDefaultScale;
 }
 
 // Follows the fraction digits of some constants through a bound plan.
@@ -102,8 +107,8 @@ class FractionTracer {
     TraceOperator(plan.at("plans").at(0));
   }
 
-  // A node of the plan, or null.
-  const json* GetRoundingCast() const { return rounding_cast_; }
+  // Nodes of the plan, each after those that it reads.
+  const std::vector<const json*>& GetRoundingCasts() const { return rounding_casts_; }
 
  private:
   // The bound of TraceExpression for each output of an operator; std::nullopt if its layout is unknown.
@@ -179,7 +184,7 @@ class FractionTracer {
     size_t product_count = 0;
     bool reads_data = false;
     if (checked_casts_.includes_products && RoundsWithinDefaultScale(expression))
-      rounded_arguments_.insert(&expression.at("children").at(0));
+      AddRoundedArgument(expression.at("children").at(0));
     for (const json& member : expression) {
       for (const json* operand : ListOuterExpressions(member)) {
         const size_t operand_count = TraceExpression(*operand);
@@ -196,13 +201,23 @@ class FractionTracer {
       count = reads_data && !checked_casts_.includes_products ? 0 : product_count;
     const size_t scale = FindScale(type).value_or(SIZE_MAX);
     if (kind != "BOUND_CAST") return PassesFraction(expression) ? std::min(count, scale) : 0;
-    if (count > 0 && IsCheckedRounding(expression, count)) rounding_cast_ = &expression;
+    if (count > 0 && IsCheckedRounding(expression, count)) rounding_casts_.push_back(&expression);
     return std::min(count, scale);
+  }
+
+  // Adds `argument`, and the operands whose value it returns.
+  void AddRoundedArgument(const json& argument) {
+    rounded_arguments_.insert(&argument);
+    if (argument.at("expression_class") == "BOUND_CAST") AddRoundedArgument(argument.at("child"));
+    if (argument.at("type") != "OPERATOR_COALESCE") return;
+    for (const json& operand : argument.at("children")) AddRoundedArgument(operand);
   }
 
   // The operand of `cast` has `digit_count` fraction digits.
   bool IsCheckedRounding(const json& cast, size_t digit_count) const {
     const bool drops_digits = digit_count > CountKeptDigits(GetType(cast.at("child")), GetType(cast));
+    if (checked_casts_.is_widening)
+      return drops_digits && HasDefaultPrecision(GetType(cast)) && GetType(cast.at("child")).at("id") == "DECIMAL";
     if (checked_casts_.type_names.empty()) {
       // The plan does not show whether a referenced cast has written the default precision.
       return drops_digits && !IsExplicitCast(cast, sql_) &&
@@ -253,7 +268,7 @@ class FractionTracer {
   // computes.
   std::map<json, size_t> column_digit_counts_;
   std::set<const json*> rounded_arguments_;  // of RoundsWithinDefaultScale
-  const json* rounding_cast_ = nullptr;
+  std::vector<const json*> rounding_casts_;
 };
 
 // `literal`, which has a fraction, with another value of the same type.
@@ -304,32 +319,33 @@ class RoundingSearch {
   }
 
   // Bisects `indexes`, the parameters with `digit_count` fraction digits.
-  std::optional<RoundingCast> FindCast(std::span<const size_t> indexes, size_t digit_count) const {
-    if (!plan_.contains("plans")) return std::nullopt;
-    const json* cast =
-        FractionTracer(plan_, sql_, checked_casts_, ListConstants(indexes), digit_count).GetRoundingCast();
-    if (cast == nullptr) return std::nullopt;
-    if (indexes.size() == 1) return DescribeCast(*cast, indexes.front());
-    const std::optional<RoundingCast> result = FindCast(indexes.first(indexes.size() / 2), digit_count);
-    return result ? result : FindCast(indexes.subspan(indexes.size() / 2), digit_count);
+  std::optional<size_t> FindRoundedIndex(std::span<const size_t> indexes, size_t digit_count) const {
+    if (ListRoundingCasts(indexes, digit_count).empty()) return std::nullopt;
+    if (indexes.size() == 1) return indexes.front();
+    const std::optional<size_t> index = FindRoundedIndex(indexes.first(indexes.size() / 2), digit_count);
+    return index ? index : FindRoundedIndex(indexes.subspan(indexes.size() / 2), digit_count);
+  }
+
+  std::optional<CastWidening> FindWidening(std::span<const size_t> indexes, size_t digit_count) const {
+    const json syntax_tree = json::parse(database_.SerializeSyntaxTree(sql_), nullptr, /*allow_exceptions=*/false);
+    const std::vector<SqlToken> names = ListUnsizedTypeNames(sql_, checked_casts_.type_names);
+    for (const json* cast : ListRoundingCasts(indexes, digit_count)) {
+      const int scale = std::min(GetType(cast->at("child")).at("type_info").value("scale", 0), kMaxWidenedScale);
+      CastWidening widening{{}, fmt::format("DECIMAL({},{})", kDefaultIntegerDigits + scale, scale)};
+      for (const json* written_cast : ListWrittenCasts(syntax_tree, *cast, sql_)) {
+        const auto name = std::ranges::find(names, FindUnsizedTypeName(*written_cast, sql_).text.data(),
+                                            [](const SqlToken& token) { return token.text.data(); });
+        if (name != names.end()) widening.type_name_indexes.insert(name - names.begin());
+      }
+      if (!widening.type_name_indexes.empty()) return widening;
+    }
+    return std::nullopt;
   }
 
  private:
-  RoundingCast DescribeCast(const json& cast, size_t parameter_index) const {
-    RoundingCast result{parameter_index};
-    const json& operand_type = GetType(cast.at("child"));
-    if (!checked_casts_.includes_products || operand_type.at("id") != "DECIMAL" ||
-        GetType(cast).at("id") != "DECIMAL")
-      return result;
-    const char* type_name = FindUnsizedTypeName(cast, sql_).text.data();
-    result.type_name_index =
-        std::ranges::count_if(ListUnsizedTypeNames(sql_, checked_casts_.type_names),
-                              [&](const SqlToken& token) { return token.text.data() < type_name; });
-    const int scale = operand_type.at("type_info").value("scale", 0);
-    const int precision =
-        std::max(operand_type.at("type_info").value("width", 0), kDefaultIntegerDigits + scale);
-    result.exact_type = fmt::format("DECIMAL({},{})", std::min(precision, kMaxPrecision), scale);
-    return result;
+  std::vector<const json*> ListRoundingCasts(std::span<const size_t> indexes, size_t digit_count) const {
+    if (!plan_.contains("plans")) return {};
+    return FractionTracer(plan_, sql_, checked_casts_, ListConstants(indexes), digit_count).GetRoundingCasts();
   }
 
   json BindText(const std::string& sql) const {
@@ -364,7 +380,10 @@ class RoundingSearch {
   json plan_;
 };
 
-std::optional<RoundingCast> FindRoundingCast(
+// The first result of `find` for the candidates among `literals`, grouped by their count of fraction digits.
+template <typename Result>
+std::optional<Result> SearchParameters(
+    std::optional<Result> (RoundingSearch::*find)(std::span<const size_t>, size_t) const,
     PublicDatabase& database, const std::vector<std::string>& literals, const LiteralBinder& bind_literals,
     const std::function<bool(std::string_view literal)>& is_candidate, const CheckedCasts& checked_casts) {
   std::map<size_t, std::vector<size_t>> indexes_by_digit_count;
@@ -376,7 +395,7 @@ std::optional<RoundingCast> FindRoundingCast(
   if (indexes_by_digit_count.empty()) return std::nullopt;
   const RoundingSearch search(database, literals, bind_literals, checked_casts);
   for (const auto& [digit_count, indexes] : indexes_by_digit_count) {
-    if (std::optional<RoundingCast> cast = search.FindCast(indexes, digit_count)) return cast;
+    if (std::optional<Result> result = (search.*find)(indexes, digit_count)) return result;
   }
   return std::nullopt;
 }
@@ -417,8 +436,7 @@ std::optional<size_t> FindParameterUnderCast(
     PublicDatabase& database, const std::vector<std::string>& literals, const LiteralBinder& bind_literals,
     const std::function<bool(std::string_view literal)>& is_candidate,
     const std::set<std::string>& type_names) {
-  const auto cast = FindRoundingCast(database, literals, bind_literals, is_candidate, {type_names});
-  return cast ? std::optional(cast->parameter_index) : std::nullopt;
+  return SearchParameters(&RoundingSearch::FindRoundedIndex, database, literals, bind_literals, is_candidate, {type_names});
 }
 
 std::vector<SqlToken> ListUnsizedTypeNames(std::string_view sql, const std::set<std::string>& type_names) {
@@ -433,12 +451,18 @@ std::vector<SqlToken> ListUnsizedTypeNames(std::string_view sql, const std::set<
   return names;
 }
 
-std::optional<RoundingCast> FindCastOfProduct(
+std::optional<size_t> FindFactorUnderCast(
     PublicDatabase& database, const std::vector<std::string>& literals, const LiteralBinder& bind_literals,
     const std::function<bool(std::string_view literal)>& is_candidate,
     const std::set<std::string>& type_names) {
-  return FindRoundingCast(database, literals, bind_literals, is_candidate,
+  return SearchParameters(&RoundingSearch::FindRoundedIndex, database, literals, bind_literals, is_candidate,
                           {type_names, /*includes_products=*/true});
+}
+
+std::optional<CastWidening> FindCastWidening(PublicDatabase& database, const std::vector<std::string>& literals,
+                                             const LiteralBinder& bind_literals, const std::set<std::string>& type_names) {
+  return SearchParameters(&RoundingSearch::FindWidening, database, literals, bind_literals, CountLiteralFractionDigits,
+                          {type_names, /*includes_products=*/true, /*is_widening=*/true});
 }
 
 }  // namespace tercet

@@ -38,17 +38,23 @@ std::optional<size_t> FindParameterUnderCast(
 // The tokens of `sql` that are one of the lower-case `type_names`, and that no precision follows.
 std::vector<SqlToken> ListUnsizedTypeNames(std::string_view sql, const std::set<std::string>& type_names);
 
-struct RoundingCast {
-  size_t parameter_index = 0;
-  size_t type_name_index = 0;  // in ListUnsizedTypeNames
-  std::string exact_type;      // a DECIMAL that holds its operand and its type; empty if there is none
-};
-
 // Like FindParameterUnderCast, but a product with a column has the digits of both factors, unless the cast is
 // the argument of a `round` to at most 3 digits.
-std::optional<RoundingCast> FindCastOfProduct(
-    PublicDatabase& database, const std::vector<std::string>& literals, const LiteralBinder& bind_literals,
-    const std::function<bool(std::string_view literal)>& is_candidate,
-    const std::set<std::string>& type_names);
+std::optional<size_t> FindFactorUnderCast(PublicDatabase& database, const std::vector<std::string>& literals,
+                                          const LiteralBinder& bind_literals,
+                                          const std::function<bool(std::string_view literal)>& is_candidate,
+                                          const std::set<std::string>& type_names);
+
+struct CastWidening {
+  std::set<size_t> type_name_indexes;  // in ListUnsizedTypeNames
+  std::string type;                    // with the cast's 15 integer digits, and its operand's scale up to 18
+};
+
+// The first cast to one of `type_names` without a precision that can round a DECIMAL which is computed from
+// `literals`, also as a product with a column.
+std::optional<CastWidening> FindCastWidening(PublicDatabase& database,
+                                             const std::vector<std::string>& literals,
+                                             const LiteralBinder& bind_literals,
+                                             const std::set<std::string>& type_names);
 
 }  // namespace tercet

@@ -115,7 +115,12 @@ def case_exact_products_on_answer_table(federation: Federation) -> None:
             ("loss(share, %s)", "0.12345", "0.0308625"),
         ):
             check_sql(connection, sql.format(expression), [Decimal(value)], [(Decimal(expected_text),)])
-        for expression, value in (("(share * %s)::numeric", 0.25), ("(share * %s)::float", Decimal("0.1"))):
+        check_sql(connection, sql.format("(share * %s)::numeric"), [0.25], [(Decimal("0.0625"),)])
+        for expression, value in (
+            ("(share::DOUBLE * %s)::numeric", 0.25),
+            ("avg(share * %s)::numeric", 0.25),
+            ("(share * %s)::float", Decimal("0.1")),
+        ):
             check_error(execute_sql(connection, sql.format(expression), [value]), "42P18")
 
 
@@ -169,8 +174,34 @@ def case_cast_of_referenced_output(federation: Federation) -> None:
     with open_report(federation, REPORT_SQL) as connection:
         for clause in ("GROUP BY 1", "GROUP BY band", 'WHERE "band" >= 0 GROUP BY ALL'):
             check_sql(connection, sql.format("INTEGER", clause), [factor], [(0,), (1,), (2,)])
-        for type_name in ("NUMERIC", "FLOAT"):
-            check_error(execute_sql(connection, sql.format(type_name, "GROUP BY 1"), [factor]), "42P18")
+        exact_rows = [(Decimal("0.25") * index * factor,) for index in range(10)]
+        check_sql(connection, sql.format("NUMERIC", "GROUP BY 1"), [factor], exact_rows)
+        check_error(execute_sql(connection, sql.format("FLOAT", "GROUP BY 1"), [factor]), "42P18")
         sql = "SELECT id, trim(%b) AS k FROM answers.report {}"
         for clause in ("WHERE id = k", "GROUP BY 1, 2 HAVING id = k"):
             check_error(execute_sql(connection, sql.format(clause), ["1.5"]), "42P18")
+
+
+def case_column_with_name_of_parameter(federation: Federation) -> None:
+    """A text function of a column is not checked as one of the parameter that has the same name."""
+    sql = "WITH p AS (SELECT %b AS name) SELECT count(*) FROM answers.report r, p WHERE {}"
+    with open_report(federation, "SELECT id, id || ',x' AS name FROM loans") as connection:
+        condition = "id = split_part(r.name, ',', 1)"
+        check_sql(connection, sql.format(condition), ["1.5,2"], [(10,)])
+        check_sql(connection, sql.format(f"{condition} AND r.name <> p.name"), ["1.5,2"], [(10,)])
+        both_sql = sql.format(f"{condition} AND id = split_part(p.name, ',', 1)")
+        check_error(execute_sql(connection, both_sql, ["1.5,2"]), "42P18")
+        sql = f"SELECT %b AS name, count(*) FROM answers.report WHERE {condition.replace('r.', '')}"
+        check_sql(connection, sql, ["1.5,2"], [("1.5,2", 10)])
+
+
+def case_long_list_of_text_calls(federation: Federation) -> None:
+    """A list of 1,500 text calls is answered, and a single value that would be rounded is named."""
+    values = [f"{index}.25" for index in range(1500)]
+    sql = f"SELECT count(*) FROM answers.report WHERE share IN ({', '.join(['trim(%b)'] * len(values))})"
+    with open_report(federation, REPORT_SQL) as connection:
+        check_sql(connection, sql, values, [(3,)])
+        values[1000] = "0.504"
+        outcome = execute_sql(connection, sql, values)
+        check_error(outcome, "42P18")
+        check_condition("$1001" in outcome, "the parameter $1001", outcome)

@@ -52,3 +52,22 @@ def case_other_forms_with_time_zone(federation: Federation) -> None:
         ):
             check_error(execute_sql(connection, f"SELECT {expression}::DATE FROM answers.report"), "0A000")
         check_sql(connection, sql.format("strptime('2026-12-31', '%Y-%m-%d')"), None, [(date(2026, 12, 31),)])
+
+
+def case_texts_and_aliases_without_time_zone(federation: Federation) -> None:
+    """A text with %Z that is no format, and a quoted alias with the name of a type, read no time zone."""
+    with open_report(federation, "SELECT id, name FROM loans") as connection:
+        connection.execute("SET TIME ZONE 'Asia/Tokyo'")
+        sql = """SELECT DISTINCT strptime('2026-12-31', '%Y-%m-%d')::DATE FROM answers.report
+                 WHERE name NOT LIKE '%Zurich%'"""
+        check_sql(connection, sql, None, [(date(2026, 12, 31),)])
+        sql = 'SELECT r."timetz" FROM (SELECT max(id) AS "timetz" FROM answers.report) r ORDER BY "timetz"'
+        check_sql(connection, sql, None, [(9,)])
+        for expression in (
+            "CAST(trim('2026-12-31 20:00:00+00') AS \"timestamptz\")",
+            "\"timestamptz\" '2026-12-31 20:00:00+00'",
+            "({'a': '2026-12-31 20:00:00+00'}::STRUCT(a \"timestamptz\")).a",
+            "(SELECT strptime('2026-12-31 20:00+00', f) FROM (SELECT '%Y-%m-%d %H:%M%z' AS f))",
+            "strptime('2026-12-31 20:00+00', ['%Y-%m-%d %H:%M%z', '%Y'])",
+        ):
+            check_error(execute_sql(connection, f"SELECT {expression}::DATE FROM answers.report"), "0A000")

@@ -1,0 +1,96 @@
+"""A cast to NUMERIC without a precision over the product of a column and a parameter."""
+
+from decimal import Decimal
+
+from changing_answer_tables import open_report
+from clients import approve_sql, check_sql, open_connection, start_trades
+from support import Federation
+
+PRICE_SQL = "SELECT id, 100.39::DECIMAL(12,2) AS amount FROM loans"
+RATE = Decimal("0.0375")  # 100.39 * 0.0375 = 3.764625
+
+
+def case_forms_of_round(federation: Federation) -> None:
+    """The digit count has a cast, as SQLAlchemy writes it, or a coalesce stands between cast and round."""
+    with open_report(federation, "SELECT (id * 12.37)::DECIMAL(12,2) AS amount FROM loans") as connection:
+        for amount in ("amount", "amount::DOUBLE"):
+            for expression, parameters in (
+                (f"round(CAST(sum({amount} * %s) AS NUMERIC), %s::INTEGER)", [0.25, 2]),
+                (f"round(coalesce(sum({amount} * %s)::numeric, 0), 2)", [0.25]),
+            ):
+                sql = f"SELECT {expression} FROM answers.report"
+                check_sql(connection, sql, parameters, [(Decimal("139.16"),)])
+
+
+def case_forms_of_round_in_submitted_query(federation: Federation) -> None:
+    """The same forms run under the approval of their text."""
+    start_trades(federation)
+    with open_connection(federation) as connection:
+        for expression in (
+            "round(CAST(sum(amount * {}) AS NUMERIC), 2::SMALLINT)",
+            "round(coalesce(sum(amount * {})::numeric, 0), 2)",
+        ):
+            sql = f"SELECT {expression} FROM t"
+            approve_sql(federation, sql.format("0.25"))
+            check_sql(connection, sql.format("%s"), [Decimal("0.25")], [(Decimal("8.44"),)])
+
+
+def case_long_factor(federation: Federation) -> None:
+    """A factor of 28 digits leaves the cast its integer digits."""
+    report_sql = "SELECT (id * 10000000)::DECIMAL(12,2) AS amount, amount * 2 AS cap FROM (SELECT id FROM loans)"
+    parameters = [1 / Decimal("1.0837")]
+    with open_report(federation, report_sql) as connection:
+        sql = "SELECT round(sum((amount * %s)::numeric)) FROM answers.report"
+        check_sql(connection, sql, parameters, [(415244071,)])
+        sql = "SELECT count(*) FROM answers.report WHERE (amount * %s)::numeric < cap"
+        check_sql(connection, sql, parameters, [(9,)])
+
+
+def case_grouped_product(federation: Federation) -> None:
+    """The cast keeps its scale however a clause refers to it, and each SELECT has its own scale."""
+    product = "(amount * %(rate)s)::numeric"
+    with open_report(federation, PRICE_SQL) as connection:
+        for rate in (RATE, float(RATE)):
+            for sql in (
+                f"SELECT {product} FROM answers.report GROUP BY {product} ORDER BY {product}",
+                f"SELECT {product} FROM answers.report GROUP BY 1",
+                f"SELECT {product} AS fee FROM answers.report WHERE fee > 0 GROUP BY fee",
+                f"SELECT DISTINCT {product} FROM answers.report ORDER BY {product}",
+                f"SELECT max({product}) FROM answers.report HAVING max({product}) > 0",
+            ):
+                check_sql(connection, sql, {"rate": rate}, [(Decimal("3.764625"),)])
+            sql = f"""SELECT {product} FROM answers.report GROUP BY {product} UNION ALL
+                      SELECT {product} FROM (SELECT 0.0001 AS amount) GROUP BY {product} ORDER BY 1"""
+            check_sql(connection, sql, {"rate": rate}, [(Decimal("0.00000375"),), (Decimal("3.764625"),)])
+
+
+def case_single_rounding(federation: Federation) -> None:
+    """On an answer table only the round drops digits, for a DECIMAL and for a DOUBLE parameter."""
+    sql = "SELECT DISTINCT round((amount * %s)::numeric, 2) FROM answers.report"
+    with open_report(federation, PRICE_SQL) as connection:
+        for rate, expected_text in (
+            (RATE, "3.76"),
+            (float(RATE), "3.76"),
+            (-float(RATE), "-3.76"),
+            (0.5, "50.20"),
+            (4.95e-05, "0.00"),
+            (1 / 1.0837, "92.64"),
+        ):
+            check_sql(connection, sql, [rate], [(Decimal(expected_text),)])
+
+
+def case_single_rounding_in_submitted_query(federation: Federation) -> None:
+    """33.75 * 0.11154 = 3.764475 and 33.75 * 0.11155 = 3.7648125 both round to 3.76."""
+    sql = "SELECT round(sum(amount * {})::numeric, 2) FROM t"
+    start_trades(federation)
+    with open_connection(federation) as connection:
+        for rate in ("0.11154", "0.11155"):
+            approve_sql(federation, sql.format(rate))
+            check_sql(connection, sql.format("%s"), [Decimal(rate)], [(Decimal("3.76"),)])
+
+
+def case_single_rounding_of_double_column(federation: Federation) -> None:
+    """A product with a DOUBLE has no scale that the cast could keep."""
+    sql = "SELECT DISTINCT round((amount::DOUBLE * %s)::numeric, 2) FROM answers.report"
+    with open_report(federation, PRICE_SQL) as connection:
+        check_sql(connection, sql, [float(RATE)], [(Decimal("3.76"),)])
