@@ -82,10 +82,13 @@ class CastSearch {
   size_t binding_count_ = 0;
 };
 
-void CheckRounding(PublicDatabase& database, const std::string& sql,
-                   const std::vector<std::string>& literals) {
+// After a cast `is_widened`, a product with a DOUBLE parameter counts with the digits of both factors too.
+void CheckRounding(PublicDatabase& database, const std::string& sql, const std::vector<std::string>& literals,
+                   bool is_widened = false) {
+  const LiteralBinder bind_literals = std::bind_front(BindParameters, sql);
   if (const std::optional<size_t> index =
-          FindRoundedParameter(database, literals, std::bind_front(BindParameters, sql))) {
+          is_widened ? FindFactorUnderCast(database, literals, bind_literals, CountLiteralFractionDigits, {})
+                     : FindRoundedParameter(database, literals, bind_literals)) {
     throw PostgresError(
         sqlstate::kIndeterminateDatatype,
         fmt::format(
@@ -211,9 +214,10 @@ json AddRequestedCasts(const json& request) {
     const bool reads_answer_tables = request.at("tables").contains("columns");
     const std::string sql =
         WidenNarrowingCasts(database, request.at("sql"), search.GetLiterals(), reads_answer_tables);
-    CheckRounding(database, sql, search.GetLiterals());
+    const bool is_widened = request.at("sql") != sql;
+    CheckRounding(database, sql, search.GetLiterals(), is_widened);
     TextCallCheck(database, sql, search.GetLiterals()).CheckCalls();
-    return {{"literals", search.GetLiterals()}, {"sql", request.at("sql") == sql ? "" : sql}};
+    return {{"literals", search.GetLiterals()}, {"sql", is_widened ? sql : ""}};
   } catch (const PostgresError& error) {
     return error.what();
   }

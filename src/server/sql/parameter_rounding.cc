@@ -225,6 +225,9 @@ class FractionTracer {
     }
     if (GetType(cast).at("id") == "FLOAT" && IsReferencedCast(cast, sql_))
       return checked_casts_.type_names.contains("float");
+    // Such as one that GROUP BY refers to, which has lost the location of its type name.
+    if (checked_casts_.includes_products && HasDefaultPrecision(GetType(cast)) && !IsExplicitCast(cast, sql_))
+      return drops_digits && !rounded_arguments_.contains(&cast) && checked_casts_.type_names.contains("numeric");
     return (drops_digits || GetType(cast).at("id") == "FLOAT") && IsExplicitCast(cast, sql_) &&
            !rounded_arguments_.contains(&cast) &&
            checked_casts_.type_names.contains(ConvertToLowerCase(FindUnsizedTypeName(cast, sql_).GetValue()));

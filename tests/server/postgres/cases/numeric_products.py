@@ -2,8 +2,8 @@
 
 from decimal import Decimal
 
-from changing_answer_tables import open_report
-from clients import approve_sql, check_sql, open_connection, start_trades
+from changing_answer_tables import check_error, open_report
+from clients import approve_sql, check_sql, execute_sql, open_connection, start_trades
 from support import Federation
 
 PRICE_SQL = "SELECT id, 100.39::DECIMAL(12,2) AS amount FROM loans"
@@ -62,6 +62,17 @@ def case_grouped_product(federation: Federation) -> None:
             sql = f"""SELECT {product} FROM answers.report GROUP BY {product} UNION ALL
                       SELECT {product} FROM (SELECT 0.0001 AS amount) GROUP BY {product} ORDER BY 1"""
             check_sql(connection, sql, {"rate": rate}, [(Decimal("0.00000375"),), (Decimal("3.764625"),)])
+
+
+def case_product_with_lost_scale(federation: Federation) -> None:
+    """A product is refused if a common type would round it, or if its cast cannot be located."""
+    with open_report(federation, PRICE_SQL) as connection:
+        for sql in (
+            "SELECT (amount * %s)::numeric FROM answers.report UNION SELECT sum(amount) FROM answers.report",
+            "SELECT fee::numeric FROM (SELECT amount * %s AS fee FROM answers.report) GROUP BY 1",
+        ):
+            for rate in (0.25, Decimal("0.25")):
+                check_error(execute_sql(connection, sql, [rate]), "42P18")
 
 
 def case_single_rounding(federation: Federation) -> None:
