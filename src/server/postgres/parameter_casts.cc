@@ -170,18 +170,21 @@ class TextCallCheck {
                     values.front(), call.parameter_index + 1));
   }
 
-  // `values` are the parameters of `replacements`. literals_ have passed the checks, and become part of the text.
+  // `values` are the parameters of `replacements`. literals_ have passed the checks, and become part of the
+  // text.
   bool HasRounding(Replacements replacements, const std::vector<std::string>& values) const {
     std::string sql;
     const char* copied_end = sql_.data();
     replacements[sql_.data() + sql_.size()] = {};
     for (const auto& [start, replacement] : replacements) {
       if (start < copied_end) continue;
-      sql += fmt::format("{} {} ", BindParameters(std::string_view(copied_end, start), literals_), replacement.second);
+      sql += fmt::format("{} {} ", BindParameters(std::string_view(copied_end, start), literals_),
+                         replacement.second);
       copied_end = start + replacement.first;
     }
     try {
-      CheckRounding(database_, WidenNarrowingCasts(database_, sql, values, /*permits_widening=*/false), values);
+      CheckRounding(database_, WidenNarrowingCasts(database_, sql, values, /*permits_widening=*/false),
+                    values);
       return false;
     } catch (const PostgresError& error) {
       if (error.GetCode() != sqlstate::kIndeterminateDatatype) throw;

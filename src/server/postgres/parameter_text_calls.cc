@@ -37,8 +37,7 @@ Aliases ListAliases(Tokens tokens) {
     if (tokens[0].kind != kParameter) continue;
     const bool has_cast = tokens.size() > 5 && tokens[1].Matches(":") && IsTextTypeName(tokens[3]);
     const Tokens alias = tokens.subspan(has_cast ? 4 : 1);
-    if (alias[0].Matches("as"))
-      aliases[ConvertToLowerCase(alias[1].GetValue())] = tokens[0].text;
+    if (alias[0].Matches("as")) aliases[ConvertToLowerCase(alias[1].GetValue())] = tokens[0].text;
   }
   return aliases;
 }

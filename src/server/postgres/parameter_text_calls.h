@@ -11,7 +11,8 @@ struct TextCall {
   std::string_view source;  // in the statement
   std::string expression;   // with literals in place of the parameters
   size_t parameter_index = 0;
-  // If the call reads that parameter by a name: the reference, with any qualifier, and the `$N` of `$N AS name`.
+  // If the call reads that parameter by a name: the reference, with any qualifier, and the `$N` of `$N AS
+  // name`.
   std::string_view alias_reference;
   std::string_view alias_definition;
 };

@@ -107,11 +107,12 @@ std::string ConvertToExactLiteral(const std::string& literal) {
 }
 
 // `sql` with each CastWidening that binds. A DOUBLE among `literals` counts as the DECIMAL with its digits.
-std::string WidenNumericCasts(PublicDatabase& database, std::string sql, const std::vector<std::string>& literals) {
+std::string WidenNumericCasts(PublicDatabase& database, std::string sql,
+                              const std::vector<std::string>& literals) {
   std::vector<std::string> exact_literals;
   std::ranges::transform(literals, std::back_inserter(exact_literals), ConvertToExactLiteral);
-  while (const auto widening =
-             FindCastWidening(database, exact_literals, std::bind_front(BindParameters, sql), kNumericNames)) {
+  while (const auto widening = FindCastWidening(database, exact_literals,
+                                                std::bind_front(BindParameters, sql), kNumericNames)) {
     const std::vector<SqlToken> names = ListUnsizedTypeNames(sql, kNumericNames);
     std::string widened_sql = sql;
     for (const size_t index : widening->type_name_indexes | std::views::reverse) {
@@ -257,7 +258,8 @@ std::string WidenNarrowingCasts(PublicDatabase& database, std::string sql,
     if (const auto index = FindParameterUnderCast(database, literals, bind_literals, is_rounded, type_names))
       throw make_error(*index);
     if (permits_widening && type_names == kNumericNames) sql = WidenNumericCasts(database, sql, literals);
-    if (const auto index = FindFactorUnderCast(database, literals, bind_literals, is_rounded_factor, type_names))
+    if (const auto index =
+            FindFactorUnderCast(database, literals, bind_literals, is_rounded_factor, type_names))
       throw make_error(*index);
   };
   check_type(kNumericNames, ExceedsDefaultScale, CountLiteralFractionDigits,

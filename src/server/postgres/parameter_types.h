@@ -42,8 +42,8 @@ std::string FormatTypedParameter(size_t index, const ParameterType& type, bool i
 void CheckDefaultScaleLiterals(const std::string& sql);
 // Throws if `sql` casts a value that it computes from one of `literals` to NUMERIC or FLOAT, and that type
 // would round the literal, or its product with a column. With `permits_widening`, the cast of such a product
-// keeps its scale instead, if the column is exact. Returns the resulting `sql`. Binds it, so it belongs in a child
-// process.
+// keeps its scale instead, if the column is exact. Returns the resulting `sql`. Binds it, so it belongs in a
+// child process.
 std::string WidenNarrowingCasts(PublicDatabase& database, std::string sql,
                                 const std::vector<std::string>& literals, bool permits_widening);
 // The type in which a client should send a value for `type`, so that it need not drop a fraction or a time,

@@ -94,7 +94,8 @@ bool IsUtcName(const std::string& time_zone) {
 
 bool HasZoneFormat(std::span<const SqlToken> tokens) {
   return std::ranges::any_of(tokens, [](const SqlToken& token) {
-    return token.kind == SqlToken::Kind::kString && ConvertToLowerCase(token.GetValue()).find("%z") != std::string::npos;
+    return token.kind == SqlToken::Kind::kString &&
+           ConvertToLowerCase(token.GetValue()).find("%z") != std::string::npos;
   });
 }
 
@@ -105,20 +106,23 @@ std::span<const SqlToken> SelectFormatTokens(std::span<const SqlToken> tokens, s
   for (size_t index = call_index + 1; index < tokens.size(); ++index) {
     if (tokens[index].Matches("(")) ++depth;
     if (!tokens[index].Matches(")") || --depth > 0) continue;
-    const bool is_constant = tokens[index - 1].kind == SqlToken::Kind::kString && tokens[index - 2].Matches(",");
+    const bool is_constant =
+        tokens[index - 1].kind == SqlToken::Kind::kString && tokens[index - 2].Matches(",");
     return is_constant ? tokens.subspan(index - 1, 1) : tokens;
   }
   return tokens;
 }
 
-// Whether the name at `index` can be a type, and not only a column or an alias. `call_name` is the token before
-// the innermost open parenthesis.
+// Whether the name at `index` can be a type, and not only a column or an alias. `call_name` is the token
+// before the innermost open parenthesis.
 bool IsTypePosition(std::span<const SqlToken> tokens, size_t index, const SqlToken& call_name) {
   static const std::set<std::string> kNestedTypes = {"map", "row", "struct", "union"};
-  if (tokens[index + 1].kind == SqlToken::Kind::kString || kNestedTypes.contains(call_name.GetValue())) return true;
+  if (tokens[index + 1].kind == SqlToken::Kind::kString || kNestedTypes.contains(call_name.GetValue()))
+    return true;
   while (index >= 2 && tokens[index - 1].Matches(".")) index -= 2;  // a qualifier
-  return index > 0 && (tokens[index - 1].Matches(":") ||
-                       (tokens[index - 1].Matches("as") && (call_name.Matches("cast") || call_name.Matches("try_cast"))));
+  return index > 0 &&
+         (tokens[index - 1].Matches(":") ||
+          (tokens[index - 1].Matches("as") && (call_name.Matches("cast") || call_name.Matches("try_cast"))));
 }
 
 // Whether `sql` names a type with a time zone, or an operation that returns one.
@@ -137,9 +141,11 @@ bool ReadsTimeZone(const std::string& sql) {
     if (token.Matches(")") && call_names.size() > 1) call_names.pop_back();
     const std::string name = ConvertToLowerCase(token.GetValue());
     const bool is_call = tokens[index + 1].Matches("(");
-    if (is_call && (name == "strptime" || name == "try_strptime") && HasZoneFormat(SelectFormatTokens(tokens, index)))
+    if (is_call && (name == "strptime" || name == "try_strptime") &&
+        HasZoneFormat(SelectFormatTokens(tokens, index)))
       return true;
-    if ((kTypes.contains(name) && (token.kind == SqlToken::Kind::kWord || IsTypePosition(tokens, index, call_names.back()))) ||
+    if ((kTypes.contains(name) &&
+         (token.kind == SqlToken::Kind::kWord || IsTypePosition(tokens, index, call_names.back()))) ||
         (is_call && kFunctions.contains(name)) ||
         ((token.Matches("with") || token.Matches("at")) && tokens[index + 1].Matches("time") &&
          tokens[index + 2].Matches("zone")))

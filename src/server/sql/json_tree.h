@@ -16,8 +16,8 @@ bool IsExplicitCast(const nlohmann::json& cast, const std::string& sql);
 // Whether `cast` is an output of a SELECT that a position or an alias refers to, as in `GROUP BY 1`. It then
 // has the location of that reference, so that IsExplicitCast is false.
 bool IsReferencedCast(const nlohmann::json& cast, const std::string& sql);
-// The casts in `syntax_tree`, that of `sql`, from which DuckDB has bound `cast`: the written one, and the equal
-// ones of the same SELECT, as in an output and its GROUP BY expression. Empty if `cast` is implicit.
+// The casts in `syntax_tree`, that of `sql`, from which DuckDB has bound `cast`: the written one, and the
+// equal ones of the same SELECT, as in an output and its GROUP BY expression. Empty if `cast` is implicit.
 std::vector<const nlohmann::json*> ListWrittenCasts(const nlohmann::json& syntax_tree,
                                                     const nlohmann::json& cast, const std::string& sql);
 // The token of `sql` that names the type of the explicit `cast`. Empty if that type has a precision.

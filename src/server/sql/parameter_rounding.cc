@@ -217,7 +217,8 @@ class FractionTracer {
   bool IsCheckedRounding(const json& cast, size_t digit_count) const {
     const bool drops_digits = digit_count > CountKeptDigits(GetType(cast.at("child")), GetType(cast));
     if (checked_casts_.is_widening)
-      return drops_digits && HasDefaultPrecision(GetType(cast)) && GetType(cast.at("child")).at("id") == "DECIMAL";
+      return drops_digits && HasDefaultPrecision(GetType(cast)) &&
+             GetType(cast.at("child")).at("id") == "DECIMAL";
     if (checked_casts_.type_names.empty()) {
       // The plan does not show whether a referenced cast has written the default precision.
       return drops_digits && !IsExplicitCast(cast, sql_) &&
@@ -227,7 +228,8 @@ class FractionTracer {
       return checked_casts_.type_names.contains("float");
     // Such as one that GROUP BY refers to, which has lost the location of its type name.
     if (checked_casts_.includes_products && HasDefaultPrecision(GetType(cast)) && !IsExplicitCast(cast, sql_))
-      return drops_digits && !rounded_arguments_.contains(&cast) && checked_casts_.type_names.contains("numeric");
+      return drops_digits && !rounded_arguments_.contains(&cast) &&
+             checked_casts_.type_names.contains("numeric");
     return (drops_digits || GetType(cast).at("id") == "FLOAT") && IsExplicitCast(cast, sql_) &&
            !rounded_arguments_.contains(&cast) &&
            checked_casts_.type_names.contains(ConvertToLowerCase(FindUnsizedTypeName(cast, sql_).GetValue()));
@@ -330,10 +332,12 @@ class RoundingSearch {
   }
 
   std::optional<CastWidening> FindWidening(std::span<const size_t> indexes, size_t digit_count) const {
-    const json syntax_tree = json::parse(database_.SerializeSyntaxTree(sql_), nullptr, /*allow_exceptions=*/false);
+    const json syntax_tree =
+        json::parse(database_.SerializeSyntaxTree(sql_), nullptr, /*allow_exceptions=*/false);
     const std::vector<SqlToken> names = ListUnsizedTypeNames(sql_, checked_casts_.type_names);
     for (const json* cast : ListRoundingCasts(indexes, digit_count)) {
-      const int scale = std::min(GetType(cast->at("child")).at("type_info").value("scale", 0), kMaxWidenedScale);
+      const int scale =
+          std::min(GetType(cast->at("child")).at("type_info").value("scale", 0), kMaxWidenedScale);
       CastWidening widening{{}, fmt::format("DECIMAL({},{})", kDefaultIntegerDigits + scale, scale)};
       for (const json* written_cast : ListWrittenCasts(syntax_tree, *cast, sql_)) {
         const auto name = std::ranges::find(names, FindUnsizedTypeName(*written_cast, sql_).text.data(),
@@ -348,7 +352,8 @@ class RoundingSearch {
  private:
   std::vector<const json*> ListRoundingCasts(std::span<const size_t> indexes, size_t digit_count) const {
     if (!plan_.contains("plans")) return {};
-    return FractionTracer(plan_, sql_, checked_casts_, ListConstants(indexes), digit_count).GetRoundingCasts();
+    return FractionTracer(plan_, sql_, checked_casts_, ListConstants(indexes), digit_count)
+        .GetRoundingCasts();
   }
 
   json BindText(const std::string& sql) const {
@@ -439,7 +444,8 @@ std::optional<size_t> FindParameterUnderCast(
     PublicDatabase& database, const std::vector<std::string>& literals, const LiteralBinder& bind_literals,
     const std::function<bool(std::string_view literal)>& is_candidate,
     const std::set<std::string>& type_names) {
-  return SearchParameters(&RoundingSearch::FindRoundedIndex, database, literals, bind_literals, is_candidate, {type_names});
+  return SearchParameters(&RoundingSearch::FindRoundedIndex, database, literals, bind_literals, is_candidate,
+                          {type_names});
 }
 
 std::vector<SqlToken> ListUnsizedTypeNames(std::string_view sql, const std::set<std::string>& type_names) {
@@ -454,17 +460,20 @@ std::vector<SqlToken> ListUnsizedTypeNames(std::string_view sql, const std::set<
   return names;
 }
 
-std::optional<size_t> FindFactorUnderCast(
-    PublicDatabase& database, const std::vector<std::string>& literals, const LiteralBinder& bind_literals,
-    const std::function<bool(std::string_view literal)>& is_candidate,
-    const std::set<std::string>& type_names) {
+std::optional<size_t> FindFactorUnderCast(PublicDatabase& database, const std::vector<std::string>& literals,
+                                          const LiteralBinder& bind_literals,
+                                          const std::function<bool(std::string_view literal)>& is_candidate,
+                                          const std::set<std::string>& type_names) {
   return SearchParameters(&RoundingSearch::FindRoundedIndex, database, literals, bind_literals, is_candidate,
                           {type_names, /*includes_products=*/true});
 }
 
-std::optional<CastWidening> FindCastWidening(PublicDatabase& database, const std::vector<std::string>& literals,
-                                             const LiteralBinder& bind_literals, const std::set<std::string>& type_names) {
-  return SearchParameters(&RoundingSearch::FindWidening, database, literals, bind_literals, CountLiteralFractionDigits,
+std::optional<CastWidening> FindCastWidening(PublicDatabase& database,
+                                             const std::vector<std::string>& literals,
+                                             const LiteralBinder& bind_literals,
+                                             const std::set<std::string>& type_names) {
+  return SearchParameters(&RoundingSearch::FindWidening, database, literals, bind_literals,
+                          CountLiteralFractionDigits,
                           {type_names, /*includes_products=*/true, /*is_widening=*/true});
 }
 

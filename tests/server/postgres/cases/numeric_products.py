@@ -37,7 +37,9 @@ def case_forms_of_round_in_submitted_query(federation: Federation) -> None:
 
 def case_long_factor(federation: Federation) -> None:
     """A factor of 28 digits leaves the cast its integer digits."""
-    report_sql = "SELECT (id * 10000000)::DECIMAL(12,2) AS amount, amount * 2 AS cap FROM (SELECT id FROM loans)"
+    report_sql = (
+        "SELECT (id * 10000000)::DECIMAL(12,2) AS amount, amount * 2 AS cap FROM (SELECT id FROM loans)"
+    )
     parameters = [1 / Decimal("1.0837")]
     with open_report(federation, report_sql) as connection:
         sql = "SELECT round(sum((amount * %s)::numeric)) FROM answers.report"
