@@ -33,15 +33,48 @@ void AppendOwnCasts(const json& node, std::vector<const json*>& casts) {
   }
 }
 
-json RemoveLocationsAndAliases(json node) {
-  if (node.is_object()) {
-    node.erase("query_location");
-    node.erase("alias");
+// Whether two column references can name one column, as `r.amount` and `Amount` do.
+bool HaveCommonSuffix(const json& left_names, const json& right_names) {
+  const auto convert_name = [](const json& name) { return ConvertToLowerCase(name.get<std::string>()); };
+  for (size_t count = 1; count <= std::min(left_names.size(), right_names.size()); ++count) {
+    if (convert_name(left_names[left_names.size() - count]) !=
+        convert_name(right_names[right_names.size() - count]))
+      return false;
   }
-  for (json& child : node) {
-    if (child.is_structured()) child = RemoveLocationsAndAliases(std::move(child));
+  return true;
+}
+
+// Compares two nodes of a syntax tree without their locations and aliases.
+bool AreEqualExpressions(const json& left, const json& right) {
+  if (!left.is_structured() || left.type() != right.type() || left.size() != right.size())
+    return left == right;
+  if (left.is_array()) return std::ranges::equal(left, right, AreEqualExpressions);
+  for (const auto& [key, member] : left.items()) {
+    if (key == "query_location" || key == "alias") continue;
+    if (!right.contains(key) ||
+        !(key == "column_names" ? HaveCommonSuffix : AreEqualExpressions)(member, right.at(key)))
+      return false;
   }
-  return node;
+  return true;
+}
+
+// The output of `select` that the position or alias at `location` in its GROUP BY refers to, or null.
+const json* FindGroupedOutput(const json& select, const json& location) {
+  const json& outputs = select.at("select_list");
+  // The expansion of a star shifts the positions.
+  if (std::ranges::any_of(outputs, [](const json& output) { return output.at("class") == "STAR"; }))
+    return nullptr;
+  for (const json& group : select.at("group_expressions")) {
+    if (group.at("query_location") != location) continue;
+    for (size_t index = 0; index < outputs.size(); ++index) {
+      if (group.at("class") == "CONSTANT"
+              ? group.at("value").value("value", json()) == index + 1
+              : group.at("class") == "COLUMN_REF" &&
+                    HaveCommonSuffix(group.at("column_names"), json::array({outputs[index].at("alias")})))
+        return &outputs[index];
+    }
+  }
+  return nullptr;
 }
 
 }  // namespace
@@ -83,16 +116,18 @@ bool IsReferencedCast(const json& cast, const std::string& sql) {
 
 std::vector<const json*> ListWrittenCasts(const json& syntax_tree, const json& cast, const std::string& sql) {
   const bool is_explicit = IsExplicitCast(cast, sql);
-  if (!is_explicit && !IsReferencedCast(cast, sql)) return {};
+  const bool has_location = is_explicit || IsReferencedCast(cast, sql);
   const json::json_pointer location(is_explicit ? "/query_location" : "/child/query_location");
   for (const json* select : ListNodes(syntax_tree, "type", "SELECT_NODE")) {
     std::vector<const json*> casts;
     AppendOwnCasts(*select, casts);
-    const auto written = std::ranges::find(casts, cast.value(location, json()),
-                                           [&](const json* node) { return node->value(location, json()); });
-    if (written == casts.end()) continue;
-    const json expression = RemoveLocationsAndAliases(**written);
-    std::erase_if(casts, [&](const json* node) { return RemoveLocationsAndAliases(*node) != expression; });
+    const auto match = std::ranges::find(casts, cast.value(location, json()),
+                                         [&](const json* node) { return node->value(location, json()); });
+    const json* written = has_location && match != casts.end()
+                              ? *match
+                              : FindGroupedOutput(*select, cast.value("query_location", json()));
+    if (written == nullptr) continue;
+    std::erase_if(casts, [&](const json* node) { return !AreEqualExpressions(*node, *written); });
     return casts;
   }
   return {};

@@ -51,11 +51,15 @@ def case_long_factor(federation: Federation) -> None:
 def case_grouped_product(federation: Federation) -> None:
     """The cast keeps its scale however a clause refers to it, and each SELECT has its own scale."""
     product = "(amount * %(rate)s)::numeric"
+    fees_sql = "(SELECT amount * %(rate)s AS fee FROM answers.report)"
     with open_report(federation, PRICE_SQL) as connection:
         for rate in (RATE, float(RATE)):
             for sql in (
                 f"SELECT {product} FROM answers.report GROUP BY {product} ORDER BY {product}",
                 f"SELECT {product} FROM answers.report GROUP BY 1",
+                f"SELECT (r.Amount * %(rate)s)::numeric FROM answers.report r GROUP BY {product}",
+                f"SELECT fee::numeric FROM {fees_sql} GROUP BY 1",
+                f"SELECT fee::numeric AS band FROM {fees_sql} GROUP BY band",
                 f"SELECT {product} AS fee FROM answers.report WHERE fee > 0 GROUP BY fee",
                 f"SELECT DISTINCT {product} FROM answers.report ORDER BY {product}",
                 f"SELECT max({product}) FROM answers.report HAVING max({product}) > 0",
@@ -67,11 +71,11 @@ def case_grouped_product(federation: Federation) -> None:
 
 
 def case_product_with_lost_scale(federation: Federation) -> None:
-    """A product is refused if a common type would round it, or if its cast cannot be located."""
+    """A product is refused if a common type would round it, or a cast that GROUP BY refers to."""
     with open_report(federation, PRICE_SQL) as connection:
         for sql in (
             "SELECT (amount * %s)::numeric FROM answers.report UNION SELECT sum(amount) FROM answers.report",
-            "SELECT fee::numeric FROM (SELECT amount * %s AS fee FROM answers.report) GROUP BY 1",
+            "SELECT fee::numeric FROM (SELECT (amount * %s)::DOUBLE AS fee FROM answers.report) GROUP BY 1",
         ):
             for rate in (0.25, Decimal("0.25")):
                 check_error(execute_sql(connection, sql, [rate]), "42P18")
