@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "common/threads.h"
+#include "compiler/disclosures.h"
 #include "compiler/search/trial.h"
 #include "server/isolation/catalog_json.h"
 
@@ -20,12 +21,17 @@ json CompileAlone(const json& request) {
   if (!query.refusal && !options.defers_plan_refusals)
     query.refusal = FindExceededLimit(catalog.federation.limits, query.cost, query.steps);
   const FeedbackPlan feedback = query.feedback.value_or(FeedbackPlan());
+  const std::string guard_disclosure = DescribeDetail(/*detail=*/"", options.recipient);
   return {{"refusal", query.refusal},
           {"tables", query.tables},
           {"disclosures", query.disclosures},
           {"is_detail", !query.detail.empty()},
           {"feedback_recipients", feedback.recipients},
           {"has_few_owners", feedback.few_owners_cause.has_value()},
+          {"has_guard", std::ranges::count(query.disclosures, guard_disclosure) > 0},
+          {"shared_rows", query.cost.shared_rows},
+          {"bytes", query.cost.bytes},
+          {"rounds", query.cost.rounds},
           {"constant_bytes", size.constant_bytes},
           {"operation_count", size.operation_count},
           {"gate_counts", size.gate_counts}};
@@ -40,8 +46,10 @@ ScreenedQuery ScreenQuery(const json& request, const std::stop_token& stop_token
             .is_detail = response.at("is_detail"),
             .feedback_recipients = response.at("feedback_recipients").get<std::set<std::string>>(),
             .has_few_owners = response.at("has_few_owners"),
+            .has_guard = response.at("has_guard"),
             .size = {response.at("constant_bytes"), response.at("operation_count"),
-                     response.at("gate_counts").get<std::map<uint64_t, uint64_t>>()}};
+                     response.at("gate_counts").get<std::map<uint64_t, uint64_t>>()},
+            .cost = {response.at("shared_rows"), response.at("bytes"), response.at("rounds")}};
   } catch (const IsolatedCallError& error) {
     return {.refusal = DescribeFatalQuery(error), .is_fatal = true};
   }
@@ -92,10 +100,40 @@ std::vector<ScreenedQuery> ScreenQueries(const Catalog& catalog, const std::vect
   const auto screen_query = [&](size_t index) {
     json request = common_fields;
     request["query"] = queries[index];
+    // The cached result must not depend on the other queries.
+    json& guarded_names = request["options"]["guarded_queries"] = json::array();
+    if (options.guarded_queries.contains(queries[index].name)) guarded_names.push_back(queries[index].name);
     results[index] = ScreenQuery(request, stop_token);
   };
   RunInParallel(queries.size(), screen_query, kMaxIsolatedCallsPerRequest);
   return results;
+}
+
+void ScreenGuardedQueries(const Catalog& catalog, const std::vector<QueryText>& queries,
+                          const CompileOptions& options, std::vector<ScreenedQuery>& results,
+                          const std::stop_token& stop_token) {
+  std::vector<size_t> indexes;
+  std::vector<QueryText> guarded_queries;
+  for (size_t index = 0; index < queries.size(); ++index) {
+    if (results[index].refusal || !results[index].has_guard ||
+        !options.guarded_queries.contains(queries[index].name))
+      continue;
+    indexes.push_back(index);
+    guarded_queries.push_back(queries[index]);
+  }
+  if (indexes.empty()) return;
+  const std::vector<ScreenedQuery> guarded = ScreenQueries(catalog, guarded_queries, options, stop_token);
+  for (size_t position = 0; position < indexes.size(); ++position) {
+    ScreenedQuery& result = results[indexes[position]];
+    result.is_fatal = guarded[position].is_fatal;
+    result.size = guarded[position].size;
+    result.cost = guarded[position].cost;
+    if (!guarded[position].refusal) continue;
+    result.refusal =
+        "the query runs only without the guard against values of single rows, so use fewer counts and sums, "
+        "or let all owners run `tercet approve --allow-detail`; with the guard, " +
+        *guarded[position].refusal;
+  }
 }
 
 BatchPlan CompileScreenedBatch(const Catalog& catalog, std::vector<QueryText>& queries,

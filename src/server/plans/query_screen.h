@@ -23,7 +23,9 @@ struct ScreenedQuery {
   bool is_detail = false;
   std::set<std::string> feedback_recipients;  // as in BatchQuery
   bool has_few_owners = false;
+  bool has_guard = false;  // CompileOptions::guarded_queries changes its plan
   CompilationSize size;
+  QueryCost cost;
 };
 
 // Every node compiles all queries of a batch in its own process, so their sizes have a common limit.
@@ -48,6 +50,12 @@ std::string DescribeFatalQuery(const IsolatedCallError& error);
 std::vector<ScreenedQuery> ScreenQueries(const Catalog& catalog, const std::vector<QueryText>& queries,
                                          const CompileOptions& options,
                                          const std::stop_token& stop_token = {});
+
+// `results` are those of ScreenQueries without guards. Screens again, with its guard, each query of
+// `options.guarded_queries` that has one and is not refused, and updates its refusal, size and cost.
+void ScreenGuardedQueries(const Catalog& catalog, const std::vector<QueryText>& queries,
+                          const CompileOptions& options, std::vector<ScreenedQuery>& results,
+                          const std::stop_token& stop_token = {});
 
 // CompileBatch, which also refuses the queries that ScreenQueries finds fatal or that exceed the
 // BatchSizeLimit, and clears their texts.

@@ -70,13 +70,10 @@ class ExpressionPusher {
   ExpressionPtr PushLargeParts(const ExpressionPtr& expression) {
     if (CanRelocate(expression) || GetColumns(expression).empty()) return expression;
     PlanPtr& input = inputs_.front();
-    const auto has_failing_source = [&](ColumnId column) {
-      return CanFailAfterInlining(input, MakeColumn(FindColumn(input, column)));
-    };
     if (expression->type.kind != TypeKind::kOther && !ContainsCallOf(expression, Function::kFinishAverage) &&
         !ContainsCallOf(expression, Function::kTry) && !CanRaiseError(expression, input, context_.analyzer) &&
         !HasWideArithmetic(expression, input, context_.analyzer) &&
-        std::ranges::none_of(GetColumns(expression), has_failing_source)) {
+        !HasFailingSource(input, GetColumns(expression))) {
       if (const ExpressionPtr pushed = PushInto(input, expression, PushScope::kUngroupedOperators))
         return SimplifyWithBounds(pushed, context_.analyzer.GetColumnBounds(input), context_);
     }
@@ -147,16 +144,30 @@ class ExpressionPusher {
     });
   }
 
-  bool CanFailAfterInlining(const PlanPtr& plan, const ExpressionPtr& expression) const {
-    if (CanRaiseError(expression)) return true;
-    const ColumnSet sources = FindSourceColumns(plan, GetColumns(expression));
-    return std::ranges::any_of(ListNodes(plan), [&](const PlanPtr& node) {
-      return (node->GetIf<Project>() != nullptr || node->GetIf<Aggregate>() != nullptr) &&
-             context_.IsSecret(node) &&
-             std::ranges::any_of(GetDefinitions(node), [&](const auto& definition) {
-               return sources.contains(definition.first) && CanRaiseError(definition.second);
-             });
-    });
+  bool CanFailAfterInlining(const PlanPtr& plan, const ExpressionPtr& expression) {
+    return CanRaiseError(expression) || HasFailingSource(plan, GetColumns(expression));
+  }
+
+  // The guard of an aggregate has thousands of subexpressions, and FindSourceColumns visits all of `plan`.
+  bool HasFailingSource(const PlanPtr& plan, const ColumnSet& columns) {
+    if (plan != scanned_plan_) {
+      scanned_plan_ = plan;
+      failing_columns_ = FindFailingDefinitions(plan);
+    }
+    return !failing_columns_.empty() && Intersects(FindSourceColumns(plan, columns), failing_columns_);
+  }
+
+  ColumnSet FindFailingDefinitions(const PlanPtr& plan) const {
+    ColumnSet columns;
+    for (const PlanPtr& node : ListNodes(plan)) {
+      if ((node->GetIf<Project>() == nullptr && node->GetIf<Aggregate>() == nullptr) ||
+          !context_.IsSecret(node))
+        continue;
+      for (const auto& [column, definition] : GetDefinitions(node)) {
+        if (CanRaiseError(definition)) columns.insert(column);
+      }
+    }
+    return columns;
   }
 
   // The error is always deferred, even an overflow: owners also evaluate groups that a later filter removes.
@@ -308,6 +319,8 @@ class ExpressionPusher {
   bool moves_only_failing_;
   BarrierPushes& barrier_pushes_;
   PassContext& context_;
+  PlanPtr scanned_plan_;
+  ColumnSet failing_columns_;  // FindFailingDefinitions of `scanned_plan_`
 };
 
 PlanPtr PushFromNode(const PlanPtr& plan, bool moves_only_failing, BarrierPushes& barrier_pushes,

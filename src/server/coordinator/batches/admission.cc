@@ -80,9 +80,8 @@ void ScreenBatch(const CoordinatorContext& context, BatchRecord& batch) {
   CompileInput input = MakeCompileInput(context, batch);
   input.options.fingerprint_seed = 0;     // it decides no refusal, and differs between batches
   input.options.guarded_queries.clear();  // they follow from the approvals of the tables' owners
-  const std::vector<ScreenedQuery> results = ScreenQueries(MakeCatalog(context.federation, input.catalog),
-                                                           input.queries, input.options, context.stop_token);
-  BatchSizeLimit size_limit;
+  const Catalog catalog = MakeCatalog(context.federation, input.catalog);
+  std::vector<ScreenedQuery> results = ScreenQueries(catalog, input.queries, input.options, context.stop_token);
   for (size_t index = 0; index < results.size(); ++index) {
     BatchQuery& query = batch.queries[planned_queries[index]];
     query.tables = results[index].tables;
@@ -94,7 +93,14 @@ void ScreenBatch(const CoordinatorContext& context, BatchRecord& batch) {
                             return AllOwnersAllowDetail(state, batch, query);
                           }));
     RecordCompilation(context, batch, query, results[index].tables, results[index].refusal);
-    if (!query.refusal) query.refusal = size_limit.AddQuery(results[index].size);
+    if (!query.refusal && !query.allows_detail) input.options.guarded_queries.insert(query.name);
+  }
+  ScreenGuardedQueries(catalog, input.queries, input.options, results, context.stop_token);
+  BatchSizeLimit size_limit;
+  for (size_t index = 0; index < results.size(); ++index) {
+    std::optional<std::string>& refusal = batch.queries[planned_queries[index]].refusal;
+    if (!refusal) refusal = results[index].refusal;
+    if (!refusal) refusal = size_limit.AddQuery(results[index].size);
   }
 }
 
