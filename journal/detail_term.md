@@ -73,6 +73,6 @@ of the last answer, or ones that the approval knew, unless the owner has named t
 ## What stays open
 
 Two rows pass, so whoever knows one learns the other. Whoever knows that the groups have 80 rows learns that of one row from `HAVING count(*) FILTER (id <> 7) >= 80`. With the term, a query can show every row, where the deny-list refused many such texts; only a plain listing is still refused.
-An aggregate over a union is detail, and so is one over a table that the recipient co-owns without an `owner_column`. `explain` and `approve` print the cost without the guard.
+An aggregate over a union is detail, and so is one over a table that the recipient co-owns without an `owner_column`.
 
 On three nights of 30 banks, the guard now exceeds its 5% ([bug 611](bugs/bug_611_guard_cost.md)).

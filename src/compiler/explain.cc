@@ -76,10 +76,6 @@ uint64_t CountKeyBytes(const BatchPlan& plan) {
   return byte_count;
 }
 
-std::string FormatCost(const QueryCost& cost) {
-  return fmt::format("{} shared rows, {}, {} rounds", cost.shared_rows, FormatBytes(cost.bytes), cost.rounds);
-}
-
 // Indents the first line of `text` by two spaces, and the others by six.
 std::string Indent(std::string_view text) {
   std::string indented;
@@ -229,6 +225,10 @@ std::vector<bool> MarkNeededOperations(const BatchPlan& plan, const QueryPlan& q
     for (const ValueId operand : operations[value].operands) is_needed[operand] = true;
   }
   return is_needed;
+}
+
+std::string FormatCost(const QueryCost& cost) {
+  return fmt::format("{} shared rows, {}, {} rounds", cost.shared_rows, FormatBytes(cost.bytes), cost.rounds);
 }
 
 std::string FormatBytes(uint64_t byte_count) {

@@ -25,5 +25,6 @@ std::vector<bool> MarkNeededOperations(const BatchPlan& plan, const QueryPlan& q
 
 // "1.25 MB"
 std::string FormatBytes(uint64_t byte_count);
+std::string FormatCost(const QueryCost& cost);
 
 }  // namespace tercet

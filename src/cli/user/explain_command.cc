@@ -113,8 +113,8 @@ void RunExplain(const ExplainOptions& options) {
       options.manifest_path.empty() ? options.client.MakeClient() : nullptr;
   const QueryContext context = client ? MakeQueryContext(*client, options.recipient)
                                       : QueryContext{[&] { return LoadFederation(options.federation_path); }};
-  const std::vector<QueryText> queries =
-      BindExampleArguments(options.files.LoadQueries(context), options.arguments);
+  const std::vector<QueryText> texts = options.files.LoadQueries(context);
+  const std::vector<QueryText> queries = BindExampleArguments(texts, options.arguments);
   if (!options.advised_federation_path.empty()) {
     WriteAdvisedFederation(options, client.get(), queries);
     return;
@@ -126,9 +126,11 @@ void RunExplain(const ExplainOptions& options) {
   }
   if (client && !options.recipient.empty())
     client->ResolveRecipient(options.recipient);  // waits for a new one
-  const Explanation explanation =
-      ExplainQueries(LoadCatalog(options, client.get(), queries), queries, options.recipient,
-                     options.format == "json", !options.omits_advice);
+  const Catalog catalog = LoadCatalog(options, client.get(), queries);
+  const std::set<std::string> guarded_queries =
+      client ? client->ListGuardedQueries(texts, options.recipient) : std::set<std::string>();
+  const Explanation explanation = ExplainQueries(catalog, queries, options.recipient, guarded_queries,
+                                                 options.format == "json", !options.omits_advice);
   std::cout << explanation.text;
   if (explanation.has_refusal) throw CLI::RuntimeError(kExitFailure);
 }

@@ -173,6 +173,8 @@ inline constexpr Method<int64_t, CommandOrder> kStartRevocation{
 inline constexpr Method<RevocationRequest, RevocationResult> kRevoke{MakeOwnerMessageType("user.revoke")};
 inline constexpr Method<NoBody, std::vector<ApprovalInfo>> kListApprovals{
     MakeUserMessageType("user.list_approvals")};
+inline constexpr Method<BatchRequest, std::set<std::string>> kListGuardedQueries{
+    MakeUserMessageType("user.list_guarded_queries")};
 inline constexpr Method<BatchRequest, std::vector<std::string>> kListMissingInputs{
     MakeUserMessageType("user.list_missing_inputs")};
 inline constexpr Method<BatchRequest, BatchStatus> kSubmit{MakeUserMessageType("user.submit")};

@@ -30,6 +30,8 @@ struct UserServices {
   std::function<Catalog(const BatchRequest&)> load_catalog;
   // See MatchApprovedQuery.
   std::function<BatchRequest(const BatchRequest&, const BoundStatement&)> match_approved_query;
+  // See ListGuardedQueries.
+  std::function<std::set<std::string>(const BatchRequest&)> list_guarded_queries;
   // See ListApprovedTemplates.
   std::function<std::vector<std::string>()> list_approved_templates;
   // See CheckPendingAcceptance.

@@ -317,6 +317,11 @@ RevocationResult Client::Revoke(RevocationRequest request, Clock::time_point sta
 
 std::vector<ApprovalInfo> Client::ListApprovals() { return state_->CallCoordinator(kListApprovals, nullptr); }
 
+std::set<std::string> Client::ListGuardedQueries(const std::vector<QueryText>& queries,
+                                                 const std::string& recipient) {
+  return state_->CallCoordinator(kListGuardedQueries, {.queries = queries, .recipient = recipient});
+}
+
 std::map<std::string, std::string> Client::ListDefinitions(const std::string& organization,
                                                            bool allows_stale) {
   return state_->CallCoordinator(kListDefinitions, {organization, allows_stale});

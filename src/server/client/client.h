@@ -65,6 +65,9 @@ class Client {
   RevocationResult Revoke(RevocationRequest request, std::chrono::steady_clock::time_point start_time =
                                                          std::chrono::steady_clock::now());
   std::vector<ApprovalInfo> ListApprovals();
+  // The names of the `queries` that an owner has approved for `recipient` without allowing detail.
+  std::set<std::string> ListGuardedQueries(const std::vector<QueryText>& queries,
+                                           const std::string& recipient);
   // The CREATE statements of the views and macros of `organization`, or of the default recipient, by name.
   // With `allows_stale`, it also returns while the log is stalled.
   std::map<std::string, std::string> ListDefinitions(const std::string& organization,

@@ -266,6 +266,8 @@ class Coordinator : public Node {
       return RevokeQueries(context_, request);
     });
     ServeWhenReady(kListApprovals, [this](NoBody) { return ListApprovals(context_); });
+    ServeWhenReady(kListGuardedQueries,
+                   [this](const BatchRequest& request) { return ListGuardedQueries(context_, request); });
     ServeWhenReady(kListMissingInputs, [this](const BatchRequest& request) {
       log_.CatchUp(kLogTimeout);
       const std::optional<LoggedBatch> batch = context_.FindBatch(context_.ResolveBatchId(request.batch_id));
@@ -397,6 +399,8 @@ class Coordinator : public Node {
                 require_readiness([this](const BatchRequest& request, const BoundStatement& statement) {
                   return MatchApprovedQuery(context_, request, statement);
                 }),
+            .list_guarded_queries = require_readiness(
+                [this](const BatchRequest& request) { return ListGuardedQueries(context_, request); }),
             .list_approved_templates = require_readiness([this] {
               context_.log.CatchUp(kLogTimeout);
               return ListApprovedTemplates(context_);

@@ -48,9 +48,16 @@ std::string AddRewrittenSql(std::string text, bool is_json, const Catalog& catal
   return text;
 }
 
+std::string DescribeGuardedCost(const ScreenedQuery& guarded) {
+  if (guarded.refusal)
+    return fmt::format("{} It is otherwise refused: {}", kUnguardedCostNote, *guarded.refusal);
+  return fmt::format("{} With the guard it is {}.", kUnguardedCostNote, FormatCost(guarded.cost));
+}
+
 nlohmann::json ExplainRequestedQuery(const nlohmann::json& request) {
   return ExplainQueries(DecodeCatalog(request.at("catalog")), {request.at("query").get<QueryText>()},
-                        request.at("recipient"), request.at("is_json"))
+                        request.at("recipient"), request.at("guarded_queries").get<std::set<std::string>>(),
+                        request.at("is_json"))
       .text;
 }
 
@@ -59,7 +66,7 @@ nlohmann::json ExplainRequestedQuery(const nlohmann::json& request) {
 const IsolatedFunction kExplainQuery{"explain_query", ExplainRequestedQuery};
 
 std::string ExplainIsolatedQuery(const Catalog& catalog, const QueryText& query, const std::string& recipient,
-                                 bool is_json) {
+                                 const std::set<std::string>& guarded_queries, bool is_json) {
   // The advice compiles the query again for each candidate declaration.
   constexpr IsolationLimits kLimits{.cpu_time = 3 * kCompilationLimits.cpu_time};
   try {
@@ -67,6 +74,7 @@ std::string ExplainIsolatedQuery(const Catalog& catalog, const QueryText& query,
                         {{"catalog", EncodeCatalog(catalog)},
                          {"query", query},
                          {"recipient", recipient},
+                         {"guarded_queries", guarded_queries},
                          {"is_json", is_json}},
                         kLimits);
   } catch (const IsolatedCallError& error) {
@@ -75,10 +83,24 @@ std::string ExplainIsolatedQuery(const Catalog& catalog, const QueryText& query,
 }
 
 Explanation ExplainQueries(const Catalog& catalog, std::vector<QueryText> queries,
-                           const std::string& recipient, bool is_json, bool includes_advice) {
+                           const std::string& recipient, const std::set<std::string>& guarded_queries,
+                           bool is_json, bool includes_advice) {
   ValidateQueries(queries);
-  const CompileOptions options{.recipient = ResolveRecipient(catalog.federation, recipient)};
-  const BatchPlan plan = CompileScreenedBatch(catalog, queries, options);
+  CompileOptions options{.recipient = ResolveRecipient(catalog.federation, recipient)};
+  const std::vector<ScreenedQuery> guarded = ScreenWithGuards(catalog, queries, options);
+  for (size_t index = 0; index < queries.size(); ++index) {
+    if (guarded[index].has_guard && guarded_queries.contains(queries[index].name))
+      options.guarded_queries.insert(queries[index].name);
+  }
+  BatchPlan plan = CompileScreenedBatch(catalog, queries, options);
+  for (size_t index = 0; index < queries.size(); ++index) {
+    QueryPlan& query = plan.queries[index];
+    if (options.guarded_queries.contains(query.name)) {
+      if (guarded[index].refusal) query.refusal = guarded[index].refusal;
+    } else if (guarded[index].has_guard && !query.refusal) {
+      query.disclosures.push_back(DescribeGuardedCost(guarded[index]));
+    }
+  }
   AdviceByQuery advice;
   for (size_t index = 0; includes_advice && index < queries.size(); ++index)
     advice[queries[index].name] = AdviseDeclarations(catalog, queries[index], plan.queries[index], options);

@@ -126,6 +126,7 @@ void ScreenGuardedQueries(const Catalog& catalog, const std::vector<QueryText>& 
   for (size_t position = 0; position < indexes.size(); ++position) {
     ScreenedQuery& result = results[indexes[position]];
     result.is_fatal = guarded[position].is_fatal;
+    result.disclosures = guarded[position].disclosures;
     result.size = guarded[position].size;
     result.cost = guarded[position].cost;
     if (!guarded[position].refusal) continue;
@@ -134,6 +135,14 @@ void ScreenGuardedQueries(const Catalog& catalog, const std::vector<QueryText>& 
         "or let all owners run `tercet approve --allow-detail`; with the guard, " +
         *guarded[position].refusal;
   }
+}
+
+std::vector<ScreenedQuery> ScreenWithGuards(const Catalog& catalog, const std::vector<QueryText>& queries,
+                                            CompileOptions options, const std::stop_token& stop_token) {
+  std::vector<ScreenedQuery> results = ScreenQueries(catalog, queries, options, stop_token);
+  for (const QueryText& query : queries) options.guarded_queries.insert(query.name);
+  ScreenGuardedQueries(catalog, queries, options, results, stop_token);
+  return results;
 }
 
 BatchPlan CompileScreenedBatch(const Catalog& catalog, std::vector<QueryText>& queries,

@@ -5,6 +5,7 @@
 #include <set>
 #include <stop_token>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "compiler/compilation_size.h"
@@ -14,6 +15,10 @@
 namespace tercet {
 
 inline constexpr IsolationLimits kCompilationLimits{.cpu_time = std::chrono::seconds(20)};
+
+// A disclosure beside the cost of a plan without its guard.
+inline constexpr std::string_view kUnguardedCostNote =
+    "The cost shown applies only if all owners allow detail.";
 
 struct ScreenedQuery {
   std::optional<std::string> refusal;
@@ -52,10 +57,15 @@ std::vector<ScreenedQuery> ScreenQueries(const Catalog& catalog, const std::vect
                                          const std::stop_token& stop_token = {});
 
 // `results` are those of ScreenQueries without guards. Screens again, with its guard, each query of
-// `options.guarded_queries` that has one and is not refused, and updates its refusal, size and cost.
+// `options.guarded_queries` that has one and is not refused, and updates its refusal, disclosures, size and
+// cost.
 void ScreenGuardedQueries(const Catalog& catalog, const std::vector<QueryText>& queries,
                           const CompileOptions& options, std::vector<ScreenedQuery>& results,
                           const std::stop_token& stop_token = {});
+
+// ScreenQueries, then ScreenGuardedQueries for all of `queries`. `options` must guard none.
+std::vector<ScreenedQuery> ScreenWithGuards(const Catalog& catalog, const std::vector<QueryText>& queries,
+                                            CompileOptions options, const std::stop_token& stop_token = {});
 
 // CompileBatch, which also refuses the queries that ScreenQueries finds fatal or that exceed the
 // BatchSizeLimit, and clears their texts.

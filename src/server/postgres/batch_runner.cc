@@ -163,9 +163,11 @@ void BatchRunner::WaitForPendingPolicy(const std::string& sql) {
 
 std::string BatchRunner::ExplainQuery(const std::string& sql, bool is_json) {
   WaitForPendingPolicy(sql);
-  const BatchRequest request = MakeRequest(sql);
-  return ExplainIsolatedQuery(RetryCall([&] { return services_.load_catalog(request); }), request.queries[0],
-                              IsRecipient() ? services_.organization : "", is_json);
+  BatchRequest request = MakeRequest(sql);
+  const Catalog catalog = RetryCall([&] { return services_.load_catalog(request); });
+  if (!IsRecipient()) request.recipient.clear();
+  return ExplainIsolatedQuery(catalog, request.queries[0], request.recipient,
+                              RetryCall([&] { return services_.list_guarded_queries(request); }), is_json);
 }
 
 RowSet BatchRunner::ListQueries(const std::optional<std::string>& batch_id) {

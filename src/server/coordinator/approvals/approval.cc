@@ -355,7 +355,19 @@ std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context, Sn
       .recipient = record.recipient,
       .defers_plan_refusals = context.federation.size_disclosure == SizeDisclosure::kApprovedQueries};
   CheckPendingAcceptance(context, bound_queries, record.recipient);
-  const BatchPlan plan = CompileScreenedBatch(catalog, bound_queries, options, context.stop_token);
+  BatchPlan plan = CompileScreenedBatch(catalog, bound_queries, options, context.stop_token);
+  const bool allows_detail =
+      AllowsDetail({.owner = context.organization, .recipient = record.recipient, .terms = record.terms});
+  const std::vector<ScreenedQuery> screened =
+      allows_detail ? ScreenQueries(catalog, bound_queries, options, context.stop_token)
+                    : ScreenWithGuards(catalog, bound_queries, options, context.stop_token);
+  for (size_t index = 0; index < screened.size(); ++index) {
+    QueryPlan& query = plan.queries.at(index);
+    if (allows_detail || query.refusal || !screened[index].has_guard) continue;
+    query.refusal = screened[index].refusal;
+    query.disclosures = screened[index].disclosures;
+    query.cost = screened[index].cost;
+  }
 
   PublicDatabase database(Catalog{});
   context.log.CatchUp(kLogTimeout);
@@ -371,8 +383,7 @@ std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context, Sn
     report.recipient = record.recipient;
     report.sql = query.sql;
     const std::string& detail = plan.queries[index].detail;
-    if (!detail.empty() && report.is_required && !request.is_dry_run &&
-        !AllowsDetail({.owner = context.organization, .recipient = record.recipient, .terms = record.terms}))
+    if (!detail.empty() && report.is_required && !request.is_dry_run && !allows_detail)
       report.refusal = FormatDetailRefusal(detail);
     if (const auto cause = GetFewOwnersCause(plan.queries[index]);
         cause && report.is_required && !request.is_dry_run && !record.terms.allows_few_owners)
@@ -380,6 +391,8 @@ std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context, Sn
     try {
       if (const auto query_template = report.refusal ? std::nullopt : ParseTemplate(query.sql))
         AddArgumentDisclosures(catalog, *query_template, options, context.stop_token, report.disclosures);
+      if (allows_detail && screened[index].has_guard && !report.refusal)
+        report.disclosures.emplace_back(kUnguardedCostNote);
       AddApproval(context, database, query, request, plan.queries[index], history, report, record);
       report.is_approved |= !request.is_dry_run && report.is_required && !report.refusal;
     } catch (const UserError& error) {

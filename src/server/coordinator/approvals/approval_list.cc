@@ -6,6 +6,7 @@
 
 #include "common/crypto.h"
 #include "compiler/search/trial.h"
+#include "log/approval_rules.h"
 #include "log/batch_names.h"
 #include "server/api/request_validation.h"
 #include "server/sql/query_identity.h"
@@ -279,6 +280,26 @@ std::vector<std::string> ListApprovedTemplates(const CoordinatorContext& context
     }
     return std::vector(texts.begin(), texts.end());
   });
+}
+
+std::set<std::string> ListGuardedQueries(const CoordinatorContext& context, const BatchRequest& request) {
+  const std::string recipient = ResolveRecipient(context.federation, request.recipient);
+  const std::set<std::string> query_ids = context.log.ReadState([&](const LogState& state) {
+    std::set<std::string> ids;
+    for (const Approval* approval : state.GetApprovals().ListApprovals(context.federation.policy_hash)) {
+      if (approval->recipient == recipient && !AllowsDetail(*approval) &&
+          !approval->IsExpiredAt(std::time(nullptr)))
+        ids.insert({approval->query.query_id, approval->query.sql_hash});
+    }
+    return ids;
+  });
+  std::set<std::string> names;
+  for (const QueryText& query : request.queries) {
+    const std::optional<std::string> query_id = FindCanonicalId(query.sql);
+    if (query_id && (query_ids.contains(*query_id) || query_ids.contains(ComputeSha256Hex(query.sql))))
+      names.insert(query.name);
+  }
+  return names;
 }
 
 BatchRequest MatchApprovedLayouts(const CoordinatorContext& context, BatchRequest request,

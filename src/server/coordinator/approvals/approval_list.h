@@ -29,6 +29,10 @@ std::vector<ApprovalInfo> ListStoredApprovals(const CoordinatorContext& context)
 std::vector<std::string> ListApprovedTemplates(const CoordinatorContext& context,
                                                const std::string& logged_template_id = "");
 
+// The names of the queries of `request` that an owner has approved without allowing detail, so that they run
+// with their guard. It does not catch up with the log.
+std::set<std::string> ListGuardedQueries(const CoordinatorContext& context, const BatchRequest& request);
+
 // Replaces each text of `request` by the one that the most owners have approved, among those that differ from
 // it only in white space and comments. `arguments` include the default ones.
 BatchRequest MatchApprovedLayouts(const CoordinatorContext& context, BatchRequest request,

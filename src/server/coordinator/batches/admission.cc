@@ -81,7 +81,8 @@ void ScreenBatch(const CoordinatorContext& context, BatchRecord& batch) {
   input.options.fingerprint_seed = 0;     // it decides no refusal, and differs between batches
   input.options.guarded_queries.clear();  // they follow from the approvals of the tables' owners
   const Catalog catalog = MakeCatalog(context.federation, input.catalog);
-  std::vector<ScreenedQuery> results = ScreenQueries(catalog, input.queries, input.options, context.stop_token);
+  std::vector<ScreenedQuery> results =
+      ScreenQueries(catalog, input.queries, input.options, context.stop_token);
   for (size_t index = 0; index < results.size(); ++index) {
     BatchQuery& query = batch.queries[planned_queries[index]];
     query.tables = results[index].tables;
