@@ -511,9 +511,17 @@ BatchRecord DecideRerun(const CoordinatorContext& context, const LoggedBatch& or
 }  // namespace
 
 void ReplanBatch(const CoordinatorContext& context, BatchRecord batch) {
-  const auto count_refusals = [](const BatchPlan& plan) {
-    return std::ranges::count_if(plan.queries,
-                                 [](const QueryPlan& query) { return query.refusal.has_value(); });
+  const std::vector<size_t> planned_queries = ListPlannedQueries(batch);
+  const auto outcomes = context.GetBatch(batch.batch_id).outcomes;
+  // A query that has an outcome needs no plan.
+  const auto count_refusals = [&](const BatchPlan& plan) {
+    size_t refusal_count = 0;
+    for (size_t index = 0; index < planned_queries.size(); ++index) {
+      if (plan.queries.at(index).refusal &&
+          outcomes.at(planned_queries[index]).kind == QueryOutcome::Kind::kPending)
+        ++refusal_count;
+    }
+    return refusal_count;
   };
   std::shared_ptr<const BatchPlan> plan = CompileWithWorkers(context, batch);
   // An outage fails no accepted query, so one that has no other plan waits for the replaced party.

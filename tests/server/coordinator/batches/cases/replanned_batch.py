@@ -148,3 +148,58 @@ def case_matrix_product_across_owners(federation: Federation) -> None:
         expected_rows = [list(map(str, row)) for row in database.execute(sql).fetchall()]
         result = federation.run_command("fetch", "night", name, "--wait", "--format=csv", timeout_seconds=300)
         check_rows(result, expected_rows)
+
+
+def check_pending_query(federation: Federation, *, has_matrix_product: bool) -> None:
+    """c and e see both keys. `distinct` waits for its owner f, and c is lost after the other answer."""
+    schema = "CREATE TABLE t (bank INTEGER NOT NULL, k INTEGER NOT NULL, sector INTEGER NOT NULL);"
+    schema += "CREATE TABLE u (k INTEGER NOT NULL);"
+    tables = (
+        '[tables.t]\nowners = ["a", "b"]\nkeys = [["k"]]\nvisible_to.k = ["c", "e"]\n'
+        'owner_column = { name = "bank", values = { a = 1, b = 2 } }\n'
+        f"domains.sector = {list(range(128))}\n"
+        '[tables.u]\nowners = ["b", "f"]\nkeys = [["k"]]\nvisible_to.k = ["c", "e"]\n'
+    )
+    start_with_standby(federation, schema, tables, "abcdef")
+    for bank, owner in enumerate("ab", 1):
+        select = f"SELECT {bank} AS bank, range % 50 AS k, range % 100 AS sector FROM range(300)"
+        federation.load_table(owner, "t", select, "--min-row-bound", 200_000)
+    for owner in "bf":
+        federation.load_table(owner, "u", "SELECT range AS k FROM range(100)")
+    matrix_sql = (
+        "SELECT x.bank, y.bank, x.sector, y.sector, count(*) "
+        "FROM t x JOIN t y USING (k) GROUP BY ALL ORDER BY ALL LIMIT 1"
+    )
+    first = federation.write_file(
+        "first.sql", matrix_sql if has_matrix_product else "SELECT count(DISTINCT k) FROM t"
+    )
+    distinct = federation.write_file("distinct.sql", "SELECT count(DISTINCT k) FROM u")
+    federation.approve_query(first, "ab")
+    federation.approve_query(distinct, "bf")
+    federation.control_nodes("kill", "f/worker1")
+    check_success(federation.run_command("submit", "--batch-id=night", first, distinct), "`submit`")
+
+    def fetch_answer(name: str):
+        return federation.run_command("fetch", "night", name, "--format=csv", "--timeout=100")
+
+    has_answer = wait_until(lambda: fetch_answer("first").exit_code == 0, 150)
+    check_condition(has_answer, "the first answer (setup)", federation.run_command("status", "night").output)
+    federation.control_nodes("kill", "c")
+    result = federation.run_command("approve", distinct, "--timeout=100", organization="b")
+    check_success(result, "`approve` after the replacement")
+    federation.control_nodes("restart", "f/worker1")
+    has_answer = wait_until(lambda: fetch_answer("distinct").exit_code == 0, 60)
+    check_condition(
+        has_answer, "an answer through e's index", federation.run_command("status", "night").output
+    )
+    check_rows(fetch_answer("distinct"), [["100"]])
+
+
+def case_pending_query_after_answered_matrix_product(federation: Federation) -> None:
+    """The only unanswered query has a plan without c, so it does not wait for c."""
+    check_pending_query(federation, has_matrix_product=True)
+
+
+def case_pending_query_after_other_answer(federation: Federation) -> None:
+    """The control run."""
+    check_pending_query(federation, has_matrix_product=False)
