@@ -9,6 +9,7 @@
 #include "common/threads.h"
 #include "server/failover/file_repair.h"
 #include "server/failover/mirrored_files.h"
+#include "server/storage/withdrawn_keys.h"
 
 namespace tercet {
 namespace {
@@ -143,6 +144,7 @@ void MirrorSender::SendDifferingFile(Session& session, const std::string& path,
     } catch (const EnvironmentError& error) {
       spdlog::warn("event=file_not_repaired cause={:?}", error.what());
     }
+    RestoreEnforcedKeys(session, path);
   } else if (ComputeFileDigest(own_path).hash.empty()) {
     // Neither disk has an intact version. An empty file counts as corrupt, as this one does.
     session.pending_paths.erase(path);
@@ -151,6 +153,24 @@ void MirrorSender::SendDifferingFile(Session& session, const std::string& path,
   } else {
     SendFile(session, path, /*is_append=*/false);
   }
+}
+
+void MirrorSender::SetEnforcedKeys(const Federation& federation) {
+  const std::scoped_lock lock(mutex_);
+  enforced_keys_ = federation.organizations;
+}
+
+void MirrorSender::RestoreEnforcedKeys(Session& session, const std::filesystem::path& path) {
+  const auto keys = enforced_keys_.find(path.stem());
+  if (path.parent_path() != "withdrawn_keys" || keys == enforced_keys_.end() ||
+      !IsIntactValue(state_directory_ / path))
+    return;
+  Federation federation;
+  federation.organizations.insert(*keys);
+  WithdrawnKeyStore store(state_directory_, GetSystemFileSystem());
+  store.ApplyKeys(federation);
+  store.StoreKeys(federation);
+  SendFile(session, path, /*is_append=*/false);
 }
 
 void MirrorSender::SendUpdate(const FileUpdate& update, std::string bytes) {
@@ -367,9 +387,36 @@ void MirrorSender::VerifyLedgers() {
   });
 }
 
+void MirrorSender::VerifyWithdrawnKeys() {
+  const std::scoped_lock lock(mutex_);
+  if (!CheckSession() || !session_.value().is_current) return;
+  for (const std::string_view directory_name : {"withdrawn_keys", "former_member_keys"}) {
+    for (const std::string& key :
+         ChecksummedStore(state_directory_ / directory_name, GetSystemFileSystem()).ListKeys()) {
+      const std::string path = fmt::format("{}/{}.value", directory_name, key);
+      const FileDigest own = ComputeFileDigest(state_directory_ / path);
+      const FileRange range{.session_id = session_.value().id, .path = path, .byte_count = UINT64_MAX};
+      if (own !=
+          CallMethod(transport_, endpoint_, kDigestMirrorFile, range, GetCallOptions(own.byte_count))) {
+        SendInSession([&](const Session&) {
+          throw EnvironmentError(fmt::format("the two copies of {} differed, and are being repaired", path));
+        });
+        return;
+      }
+      if (!IsIntactValue(state_directory_ / path)) {
+        throw EnvironmentError(
+            fmt::format("both copies of {} are damaged: save the current member file of {} at both "
+                        "coordinators, delete the damaged file at both, and restart the active one",
+                        path, key));
+      }
+    }
+  }
+}
+
 std::string MirrorSender::CheckTakeover() {
   election_.CheckVoters();
   VerifyLedgers();
+  VerifyWithdrawnKeys();
   const char* passive_name = kVoterNames.at(election_.GetPeerIndex());
   const std::scoped_lock lock(mutex_);
   if (!CheckSession() || !session_.value().is_current) {

@@ -16,6 +16,7 @@
 #include <optional>
 #include <set>
 
+#include "catalog/federation.h"
 #include "server/failover/election.h"
 
 namespace tercet {
@@ -32,6 +33,8 @@ class MirrorSender {
   // Runs `change`, which replaces, extends or removes the file `path`, and copies the result. No later write
   // overtakes it, not even one of a thread that has read the file.
   void CopyFileChange(const std::filesystem::path& path, bool is_append, const std::function<void()>& change);
+  // Sets the revocations and retired CAs that a repair of a WithdrawnKeyStore file adds to the mirror's copy.
+  void SetEnforcedKeys(const Federation& federation);
   // A LogStore::WriteObserver.
   void CopyLogUpdate(const LogStore& store, uint64_t kept_index);
   // Until `stop_token` stops: checks the session, and makes the mirror current whenever it is not.
@@ -63,6 +66,9 @@ class MirrorSender {
   // repairs them. No other node has those files. Throws EnvironmentError instead if this ledger stays
   // unreadable.
   void VerifyLedgers();
+  // Likewise for the files of withdrawn keys, which a takeover requires. Throws EnvironmentError if neither
+  // copy of one is intact.
+  void VerifyWithdrawnKeys();
   void CopyState(const LogReader& read_log, const std::stop_token& stop_token);
   // As CopyState, but a failure ends the session instead of throwing.
   void TryCopyState(const LogReader& read_log, const std::stop_token& stop_token);
@@ -81,6 +87,9 @@ class MirrorSender {
   bool RepairOwnLedger(const Session& session, uint64_t copy_bytes);
   // A step of the initial copy. If only the passive coordinator's file is intact, it repairs this one's.
   void SendDifferingFile(Session& session, const std::string& path, const MirrorInventory& inventory);
+  // If `path` is a WithdrawnKeyStore file, adds enforced_keys_ to it, and sends it. The mirror's copy, which
+  // has repaired it, may predate a revocation.
+  void RestoreEnforcedKeys(Session& session, const std::filesystem::path& path);
   void SendFile(Session& session, const std::string& path, bool is_append, const StateVersion& version = {});
   std::string ReadMirroredFile(const Session& session, const std::string& path, uint64_t byte_count);
   void SendUpdate(const FileUpdate& update, std::string bytes);
@@ -96,6 +105,7 @@ class MirrorSender {
   std::atomic<uint64_t> ledger_repair_count_ = 0;
   std::mutex mutex_;  // locked after the log's
   std::optional<Session> session_;
+  std::map<std::string, Organization> enforced_keys_;  // by name
   uint64_t write_count_ = 0;
   std::string failure_;  // why there is no session
 };

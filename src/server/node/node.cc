@@ -10,6 +10,7 @@
 #include "common/directory_lock.h"
 #include "common/threads.h"
 #include "server/failover/disk_state.h"
+#include "server/failover/mirror_sender.h"
 #include "server/failover/mirrored_files.h"
 #include "server/failover/voter.h"
 #include "server/node/coordinator.h"
@@ -142,7 +143,10 @@ class RestartableNode : public Node {
     const auto start = config_.role == Role::kCoordinator ? StartCoordinator : StartWorker;
     services_ = start(config_, federation, std::move(transport_options), options_, source);
     // Only now, since an invalid retired CA would fail every later start.
-    if (withdrawn_keys) withdrawn_keys->StoreKeys(federation);
+    if (withdrawn_keys) {
+      options_.mirror->SetEnforcedKeys(federation);
+      withdrawn_keys->StoreKeys(federation);
+    }
     spdlog::info("event=node_started role={} address={} version={} policy_hash={}", GetRoleName(config_.role),
                  config_.listen_address, TERCET_VERSION, federation.policy_hash);
   }

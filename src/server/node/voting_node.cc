@@ -166,6 +166,7 @@ class VotingNode : public Node {
     Leadership leadership(election_, first_record);
     if (leadership.GetEndToken().stop_requested()) return;
     MirrorSender mirror(election_, leadership, config_.state_directory);
+    mirror.SetEnforcedKeys(federation_);  // for a handover, if the services do not start
     // A coordinator that cannot serve keeps the term only while the other one cannot take over.
     std::string last_cause;
     do {
