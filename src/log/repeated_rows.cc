@@ -129,13 +129,21 @@ class RowComparison {
 
   // Whether each run of `history` without `owner` is followed by a separate run with it on new arguments or
   // controlled tables. That run needed the consent of `owner`, which also permitted the exact pair instead.
+  // Runs with equal arguments on the same snapshots have one answer, and count once.
   bool HasConsentPerAbsence(std::span<const QueryRun> history, const std::string& owner) const {
     size_t missing_count = 0;
     for (size_t index = 0; index < history.size(); ++index) {
       const QueryRun& run = history[index];
       const BatchRecord& record = *run.batch->record;
       if (run.GetQuery().absent_owners.contains(owner)) {
-        ++missing_count;
+        const auto is_repeated = [&](const QueryRun& earlier) {
+          return earlier.GetQuery().sql == run.GetQuery().sql &&
+                 earlier.GetQuery().arguments == run.GetQuery().arguments &&
+                 earlier.GetQuery().absent_owners == run.GetQuery().absent_owners &&
+                 SelectInputs(*earlier.batch->record, earlier.GetQuery()) ==
+                     SelectInputs(record, run.GetQuery());
+        };
+        if (std::ranges::none_of(history.first(index), is_repeated)) ++missing_count;
       } else if (missing_count > 0 && record.compares_repeated_rows) {
         const RowComparison comparison(state_, record, run.GetQuery(), approval_, run.batch->log_index);
         const auto has_equal_inputs = [&](const QueryRun& earlier) {
