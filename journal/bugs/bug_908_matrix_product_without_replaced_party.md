@@ -10,6 +10,6 @@
 
 **Cost.** In such a batch, every query whose index the replaced party now builds waits for it, also one that had another plan. The queries of a batch share their indexes, so the choice is not made per query.
 
-**Changed tests.** `replanned_batch.refused_query_fails_alone` expected this bug's refusal, and is replaced by `matrix_product_with_second_viewer`. No other query is known that a replacement leaves without a plan.
+**Changed tests.** `replanned_batch.refused_query_fails_alone` expected this bug's refusal, and is replaced by `matrix_product_with_second_viewer`. [Bug 593](bug_593_replanned_query_fails_batch.md) has another case.
 
 **Tests.** `replanned_batch.matrix_product_without_replaced_party` and `matrix_product_with_second_viewer`.
