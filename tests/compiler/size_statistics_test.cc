@@ -57,7 +57,7 @@ QueryPlan CompileQuery(const Catalog& catalog, const std::string& sql) {
 
 TEST_F(SizeStatisticsTest, AFilterThatCanFailLowersTheSizesBelowAJoin) {
   EXPECT_THAT(DescribeStatistics("SELECT sector, median(outstanding_amount) FROM loans JOIN counterparties "
-                                 "USING (counterparty_id) WHERE ln(outstanding_amount) > 15 GROUP BY 1"),
+                                 "USING (counterparty_id) WHERE ln(length(product_type)) > 2 GROUP BY 1"),
               Contains(HasSubstr("ln(")));
 }
 
@@ -118,11 +118,21 @@ TEST_F(SizeStatisticsTest, NoStatisticCountsTheRowsOfAChosenAmount) {
                                 "(x - 4711.13) / 0 > 'inf'::DOUBLE",
                                 "(x - 4711.13) * 'inf'::DOUBLE > 'inf'::DOUBLE",
                                 "exp(-greatest((x - 4711.13) / 0, 0)) > 5",
-                                "ln(x / 4711.13) / (rate * 0) > 'inf'::DOUBLE"})
+                                "ln(x / 4711.13) / (rate * 0) > 'inf'::DOUBLE",
+                                "sqrt(x - 4711.125) > 0.1",
+                                "ln(x - 4711.125) > -4",
+                                "ln(x) > -4",
+                                "ln(x * rate) > 15",
+                                "x * rate > 100",
+                                "x > 1000 * rate",
+                                "(x * 1000 - 4711130)::TINYINT > 100",
+                                "round(4711.13 - x, 2)::UINTEGER > 0",
+                                "(x * 6.9552)::SMALLINT < 32767",
+                                "(x * 2.12263)::DECIMAL(38,34) < 9999.99"})
     EXPECT_THAT(describe_rows(condition), Not(Contains(HasSubstr("where")))) << condition;
-  for (const char* condition :
-       {"x > 0", "x BETWEEN 1000 AND 5000", "rate BETWEEN 0.01 AND 0.05", "x * rate > 100", "abs(x) > 1000",
-        "x > 1000 * rate", "ln(x * rate) > 15", "x / 12 - 50 > 100", "x > 0 AND rate > 0.05"})
+  for (const char* condition : {"x > 0", "x BETWEEN 1000 AND 5000", "rate BETWEEN 0.01 AND 0.05",
+                                "x * rate::DOUBLE > 100", "abs(x) > 1000", "x > 1000 * rate::DOUBLE",
+                                "round(x / 12) > 15", "x / 12 - 50 > 100", "x > 0 AND rate > 0.05"})
     EXPECT_THAT(describe_rows(condition), Contains(HasSubstr("where"))) << condition;
 }
 

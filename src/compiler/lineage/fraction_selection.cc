@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "compiler/lineage/literals.h"
+#include "plan/analysis/overflow.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
 
@@ -23,8 +24,10 @@ bool IsPowerOfTen(const ExpressionPtr& expression) {
 }  // namespace
 
 FractionShape DeriveFractionShape(const ExpressionPtr& call, size_t argument_index, FractionShape shape) {
-  // TRY and TRY_CAST are NULL outside of a range, which can be narrow.
-  if (IsCallOf(call, {kTry}) || (call->kind == ExpressionKind::kCast && call->function == kTry))
+  // TRY and TRY_CAST are NULL outside of a range, which can be narrow. A row that raises an error counts as
+  // selected, so an error is a second threshold too.
+  if (IsCallOf(call, {kTry}) || (call->kind == ExpressionKind::kCast && call->function == kTry) ||
+      CanRaiseError(call))
     return FractionShape::kOther;
   if (call->kind == ExpressionKind::kCase || IsLosslessCast(call) || IsCallOf(call, {kCoalesce}))
     return shape;
@@ -41,8 +44,7 @@ FractionShape DeriveFractionShape(const ExpressionPtr& call, size_t argument_ind
     return FractionShape::kMultiple;
   const bool is_monotonic = (call->kind == ExpressionKind::kCast && IsNumberType(call->type)) ||
                             IsCallOf(call, {kAdd, kSubtract, kGreatest, kLeast}) ||
-                            (argument_index == 0 && IsCallOf(call, {kRound, kTrunc, kFloor, kCeil, kLn, kLog2,
-                                                                    kLog10, kSqrt, kExp})) ||
+                            (argument_index == 0 && IsCallOf(call, {kRound, kTrunc, kFloor, kCeil, kExp})) ||
                             (shape == FractionShape::kIdentity && IsCallOf(call, {kDivide}));
   return is_monotonic && shape <= FractionShape::kMonotonic ? FractionShape::kMonotonic
                                                             : FractionShape::kOther;

@@ -1,7 +1,7 @@
 // The allow-list of the tests of a DECIMAL with a scale, or a DOUBLE, that cannot select a few of its values.
 //
 //   x > 100 AND x < 500      thresholds of the column itself that are far apart
-//   ln(x * rate) > 15        one threshold of a monotonic function of a multiple, and no other test
+//   x / 12 - 50 > 100        one threshold of a monotonic function that cannot fail, and no other test
 //   x % 1000 = 0             a remainder by a power of ten
 //   x IS NULL      x = other.x
 #pragma once

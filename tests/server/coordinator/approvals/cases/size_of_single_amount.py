@@ -22,6 +22,8 @@ def case_narrow_range_of_amount(federation: Federation) -> None:
         "abs(amount - 4711.13) < 0.001",
         "amount BETWEEN 4711.125 AND 4711.135",
         "TRY_CAST((amount - 4711.13) * 10000 AS TINYINT) IS NOT NULL",
+        "sqrt(amount - 4711.125) > 0.1",
+        "(amount * 1000 - 4711130)::TINYINT > 100",
         "(amount - 4711.13) / 0 > 'inf'::DOUBLE",
         "(amount - 4711.13) * 'inf'::DOUBLE > 'inf'::DOUBLE",
     ):
