@@ -29,7 +29,9 @@ constexpr const char* kWithheldErrorMessage =
     "with "
     "HAVING count(DISTINCT key) >= 3 for each column in `keys` (if a key is in a table of your own and the "
     "query "
-    "tests hidden columns, remove them by their labels), or ask each owner to run `tercet approve "
+    "tests hidden columns, remove them by their labels), list the domain of each category in a key in the "
+    "policy (a domain table counts only if the query reads its column), or ask each owner to run `tercet "
+    "approve "
     "--allow-detail`";
 
 const char* GetErrorMessage(uint64_t error_planes) {

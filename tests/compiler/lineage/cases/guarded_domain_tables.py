@@ -121,6 +121,17 @@ def case_category_in_key(federation: Federation) -> None:
     check_condition(all(text in result.stdout for text in ("3234", "13234", "601")), "three answers", result)
 
 
+def case_unread_category_as_key(federation: Federation) -> None:
+    """A group with hundreds of customers is released, although it has one value of an unread category."""
+    start_loans(federation, 300, '[["customer"], ["region"]]')
+    for index, owner in enumerate("bc", 1):
+        select = f"""SELECT i + {index} * 10000 AS id, i // 2 + {index} * 300 AS customer,
+            (i % 2)::INTEGER AS region, region AS product, 10 AS amount FROM range(600) t(i)"""
+        federation.load_table(owner, "loans", select, "--allow-shrink")
+    result = federation.run_query(approve_sql(federation, PRODUCT_SQL + " ORDER BY product"))
+    check_rows(result, [["0", "6000"], ["1", "6000"]])
+
+
 def case_size_under_shrunk_register(federation: Federation) -> None:
     """No bound shows the rows of one customer, although the register has only 200 values."""
     path = federation.directory / federation.write_policy(SCHEMA, TABLES.format(keys='[["customer"]]'), "abc")
