@@ -82,4 +82,4 @@ An unfinished batch of log format 4 is compiled again after the upgrade, and its
 | Keep the earlier guard for it | It keeps the leaks |
 | Count the cells that a rule would judge, with today's test for customers | Chosen (`lineage/earlier_cells.h`). The earlier list has already admitted the text. A label of a key and another column fails alone, as does a feedback total that adds a key |
 
-That path lacks the argument above. No batch of format 5 reaches it.
+That path lacks the argument above, and has an allow-list of its own ([bug 1014](bugs/bug_1014_earlier_batch_cells.md)). No batch of format 5 reaches it.

@@ -539,17 +539,38 @@ TEST(AggregateGuardTest, AQueryThatFormat4AcceptedKeepsItsAnswer) {
       {kWithheld, "SELECT sum(amount), sum(amount) FILTER (id <> 7) FROM loans"},
       {kWithheld, "SELECT sum(CASE WHEN id = 7 THEN amount ELSE 1000000 END) FROM loans"},
       {kWithheld, "SELECT sum(amount * w) FROM (SELECT *, 1 + 999999 * (id = 7)::INTEGER AS w FROM loans)"},
-      {kWithheld, "SELECT sum(amount), sum(fee), sum(amount + fee) FROM loans"},
-      {kWithheld, "SELECT sum(amount), sum(amount + 0 * fee) FROM loans"},
+      {kDetail, "SELECT sum(amount), sum(fee), sum(amount + fee) FROM loans"},
+      {kDetail, "SELECT sum(amount), sum(amount + 0 * fee) FROM loans"},
       {kWithheld, "SELECT sum(greatest(amount, 158)) FROM loans"},
       {kWithheld, "SELECT count_if(id = 7 AND amount > 100) FROM loans"},
       {kWithheld, "SELECT sum(amount) FROM loans WHERE id = 7 OR currency = 0"},
       {kWithheld, "SELECT sum(id - customer) FROM loans WHERE id <= 20"},
-      {kWithheld, "SELECT sum(abs(id - customer)) FROM loans WHERE id <= 20"},
+      {kDetail, "SELECT sum(abs(id - customer)) FROM loans WHERE id <= 20"},
       {kWithheld, "SELECT sum(least(id, customer)), sum(id) FROM loans WHERE id <= 20"},
       {kWithheld, "SELECT sum(loss + 1) - count(*) FROM loans"},
       {kWithheld, "SELECT sum(amount) FROM loans WHERE customer IN (7, -1)"},
       {kDetail, "SELECT if(id = 7, fee, id // 2) FROM loans GROUP BY 1 HAVING count(*) >= 3"},
+  };
+  CheckCases({"b", "a"}, "owners = ['b', 'a']\nunique = [['id']]\n", cases, /*was_accepted=*/true);
+}
+
+TEST(AggregateGuardTest, AQueryThatFormat4AcceptedFailsIfItsCellsAreIncomplete) {
+  const Cases cases = {
+      {kDetail, "SELECT sum(amount + 2 * fee), sum(amount), sum(fee) FROM loans"},
+      {kDetail, "SELECT sum(amount * 1.1 + fee), sum(amount), sum(fee) FROM loans"},
+      {kDetail, "SELECT sum(amount + fee + id), sum(amount), sum(fee), sum(id) FROM loans"},
+      {kDetail, "SELECT sum(2 * amount + (fee > 30)::INTEGER), sum(amount) FROM loans"},
+      {kDetail, "SELECT avg(abs(amount - 158)), avg(amount), count(*) FROM loans"},
+      {kDetail, "SELECT sum(amount), sum(paid), sum(rest), sum(id), sum(customer) FROM loans"},
+      {kDetail, "SELECT stddev(amount), sum(rating) FROM loans JOIN ratings ON id = ratings.customer"},
+      {kWithheld, "SELECT count(*), count(fee), stddev(amount) FROM loans"},
+      {kWithheld, "SELECT avg(least(amount, 158)), avg(amount), count(*) FROM loans"},
+      {kWithheld, "SELECT sum(3 * least(amount - 158, 0)), sum(amount), count(*) FROM loans"},
+      {kDetail, "SELECT sum(greatest(least(amount, 158), 110)), sum(greatest(amount, 110)) FROM loans"},
+      {kWithheld, "SELECT sum(2 * amount + CASE WHEN id <> 7 THEN 0 END), sum(amount) FROM loans"},
+      {kReleased, "SELECT sum(fee), stddev(amount) FROM loans"},
+      {kReleased, "SELECT sum(amount), sum(id), sum(customer), avg(rest), stddev(amount) FROM loans"},
+      {kReleased, "SELECT sum(CASE WHEN fee > 30 THEN amount ELSE -amount END) FROM loans"},
   };
   CheckCases({"b", "a"}, "owners = ['b', 'a']\nunique = [['id']]\n", cases, /*was_accepted=*/true);
 }

@@ -1,5 +1,7 @@
 #include "compiler/lineage/earlier_cells.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <set>
 
@@ -33,6 +35,52 @@ void CheckLabel(const ExpressionPtr& label, const SummedRows& rows, const Column
     throw DetailError("a group depends on a key and on another hidden column");
 }
 
+// The allow-list of a summed `value` that is not a column. No cell covers the rows in which a NULL removes
+// the other terms, or in which any other function changes its slope.
+void CheckComputedValue(const ExpressionPtr& value, const SummedRows& rows, PlanAnalyzer& analyzer) {
+  std::vector<ExpressionPtr> operands = {value};
+  for (size_t next_index = 0; next_index < operands.size(); ++next_index) {
+    const ExpressionPtr operand = operands[next_index];
+    const bool is_condition = operand->type == kBooleanType;
+    if (!is_condition && !Intersects(GetPlainColumns(ListOperands(operand, rows)), rows.hidden_columns))
+      continue;
+    if (is_condition || IsColumn(operand)) {
+      if (analyzer.GetBounds(rows.plan, operand).is_nullable)
+        throw DetailError("it sums an expression with a term that can be NULL");
+      continue;
+    }
+    const bool is_case = operand->kind == ExpressionKind::kCase;
+    if (!is_case && operand->kind != ExpressionKind::kCast &&
+        !IsCallOf(operand, {kAdd, kSubtract, kMultiply, kDivide, kCoalesce, kGreatest, kLeast}))
+      throw DetailError("it sums a function other than arithmetic, CASE, coalesce, greatest and least");
+    for (size_t index = 0; index < operand->arguments.size(); ++index) {
+      if (is_case && index % 2 == 0 && index + 1 < operand->arguments.size()) continue;
+      const ExpressionPtr argument = ResolveColumn(operand->arguments[index], rows.definitions);
+      if (std::ranges::count(operands, argument) == 0) operands.push_back(argument);
+    }
+  }
+}
+
+// Of more than kMaxCombinedValueCount values, `divisions` combine only pairs. Two values have two pairs.
+void CheckCombinations(const std::vector<Division>& divisions) {
+  if (std::ranges::count(divisions, 2, &Division::value_count) > 2 &&
+      std::ranges::count(divisions, 3, &Division::value_count) == 0)
+    throw DetailError(fmt::format("it sums more than {} columns and expressions", kMaxCombinedValueCount));
+}
+
+void AppendRuleCells(const Aggregate& aggregate, const PlanPtr& scan, const SummedRows& rows,
+                     PlanAnalyzer& analyzer, ColumnId& next_id, std::vector<ExpressionPtr>& cells) {
+  ColumnSet nullable_columns;
+  for (const PlanColumn& column : scan->columns) {
+    if (analyzer.GetBounds(scan, MakeColumn(column)).is_nullable) nullable_columns.insert(column.id);
+  }
+  const RuleTotals totals = ListRuleTotals(aggregate, rows.plan, scan, next_id, nullable_columns);
+  CheckCombinations(totals.divisions);
+  AppendCells(totals.divisions, cells);
+  AppendCells(totals.column_divisions, cells);
+  if (totals.null_counts) AppendCells({*totals.null_counts}, cells);
+}
+
 void AppendDisjunctCells(const ExpressionPtr& disjunction, std::vector<ExpressionPtr>& cells) {
   for (const ExpressionPtr& disjunct : disjunction->arguments) {
     std::vector<ExpressionPtr> conjuncts;
@@ -46,10 +94,11 @@ void AppendDisjunctCells(const ExpressionPtr& disjunction, std::vector<Expressio
 
 }  // namespace
 
-Cells ListEarlierCells(Aggregate aggregate, const SummedRows& rows, const Catalog& catalog,
+Cells ListEarlierCells(Aggregate aggregate, const SummedRows& rows, PlanAnalyzer& analyzer,
                        ColumnId& next_id) {
   Cells cells{{MakeBoolean(true)}};
   std::vector<AggregateCall> counts;
+  ColumnSet summed_columns;
   for (AggregateCall& call : aggregate.calls) {
     if (IsCount(call)) continue;
     const bool is_variance = std::set{kVarPop, kVarSamp, kStddevPop, kStddevSamp}.contains(call.function);
@@ -60,7 +109,16 @@ Cells ListEarlierCells(Aggregate aggregate, const SummedRows& rows, const Catalo
     if (call.arguments[0]->type == kBooleanType) call.arguments[0] = MakeCast(call.arguments[0], kBigintType);
     // A sum of constants counts the rows on each side of its conditions.
     const ExpressionPtr value = ParseArgument(call, rows.definitions).value;
-    for (const ExpressionPtr& operand : value ? ListOperands(value, rows) : std::vector<ExpressionPtr>()) {
+    if (!value) continue;
+    if (!IsColumn(value)) CheckComputedValue(value, rows, analyzer);
+    for (const ExpressionPtr& operand : ListOperands(value, rows)) {
+      if (IsColumn(operand) && rows.hidden_columns.contains(operand->column))
+        summed_columns.insert(operand->column);
+      // The rows that equal the limit must not hide a single row on either side of it.
+      if (IsCallOf(operand, {kGreatest, kLeast}) && operand->arguments.size() == 2) {
+        for (const Function comparison : {kLess, kGreater})
+          FindOrAppend(cells.predicates, MakePredicate(comparison, operand->arguments));
+      }
       for (const ExpressionPtr& argument : operand->arguments) {
         if (argument->type != kBooleanType || operand->type == kBooleanType) continue;
         counts.push_back({.function = kCountStar, .filter = argument});
@@ -74,10 +132,13 @@ Cells ListEarlierCells(Aggregate aggregate, const SummedRows& rows, const Catalo
     const auto* scan = node->GetIf<Scan>();
     if (scan == nullptr || !Intersects(GetColumns(node), rows.hidden_columns)) continue;
     for (size_t index = 0; index < node->columns.size(); ++index) {
-      if (IsIdentifierColumn(catalog.federation, {scan->table, scan->column_indexes[index]}))
+      if (IsIdentifierColumn(analyzer.GetCatalog().federation, {scan->table, scan->column_indexes[index]}))
         identifiers.insert(node->columns[index].id);
     }
-    AppendCells(ListRuleTotals(aggregate, rows.plan, node, next_id).divisions, cells.predicates);
+    const ColumnSet columns = GetColumns(node);
+    if (Intersects(summed_columns, columns) && !std::ranges::includes(columns, summed_columns))
+      throw DetailError("it sums columns of several tables");
+    AppendRuleCells(aggregate, node, rows, analyzer, next_id, cells.predicates);
   }
   for (const ExpressionPtr& group : aggregate.groups) CheckLabel(group, rows, identifiers);
   for (const ExpressionPtr& conjunct : rows.conjuncts) {
