@@ -568,6 +568,9 @@ TEST(AggregateGuardTest, AQueryThatFormat4AcceptedFailsIfItsCellsAreIncomplete) 
       {kWithheld, "SELECT sum(3 * least(amount - 158, 0)), sum(amount), count(*) FROM loans"},
       {kDetail, "SELECT sum(greatest(least(amount, 158), 110)), sum(greatest(amount, 110)) FROM loans"},
       {kWithheld, "SELECT sum(2 * amount + CASE WHEN id <> 7 THEN 0 END), sum(amount) FROM loans"},
+      // Only loan 2 has a `currency` other than 1.
+      {kWithheld, "SELECT count(*), sum(currency), stddev(amount) FROM loans WHERE id IN (1, 4, 7, 10, 2)"},
+      {kReleased, "SELECT count(*), sum(currency), stddev(amount) FROM loans"},
       {kReleased, "SELECT sum(fee), stddev(amount) FROM loans"},
       {kReleased, "SELECT sum(amount), sum(id), sum(customer), avg(rest), stddev(amount) FROM loans"},
       {kReleased, "SELECT sum(CASE WHEN fee > 30 THEN amount ELSE -amount END) FROM loans"},

@@ -260,7 +260,7 @@ class GuardRewriter {
     } catch (const DetailError&) {
       if (!was_accepted_) throw;
     }
-    return ListEarlierCells(std::get<Aggregate>(plan->op), rows, analyzer_, next_id_);
+    return ListEarlierCells(std::get<Aggregate>(plan->op), rows, analyzer_, recipient_, next_id_);
   }
 
   // A group's absence is part of the answer, so a single row must not decide it, as it does under

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "compiler/import/rule_totals.h"
@@ -36,8 +37,8 @@ void CheckLabel(const ExpressionPtr& label, const SummedRows& rows, const Column
 }
 
 // The allow-list of a summed `value` that is not a column. No cell covers the rows in which a NULL removes
-// the other terms, or in which any other function changes its slope.
-void CheckComputedValue(const ExpressionPtr& value, const SummedRows& rows, PlanAnalyzer& analyzer) {
+// the other terms, or in which any other function changes its slope. Returns its hidden terms.
+ColumnSet CheckComputedValue(const ExpressionPtr& value, const SummedRows& rows, PlanAnalyzer& analyzer) {
   std::vector<ExpressionPtr> operands = {value};
   for (size_t next_index = 0; next_index < operands.size(); ++next_index) {
     const ExpressionPtr operand = operands[next_index];
@@ -59,6 +60,9 @@ void CheckComputedValue(const ExpressionPtr& value, const SummedRows& rows, Plan
       if (std::ranges::count(operands, argument) == 0) operands.push_back(argument);
     }
   }
+  ColumnSet columns = GetPlainColumns(operands);
+  std::erase_if(columns, [&](ColumnId column) { return !rows.hidden_columns.contains(column); });
+  return columns;
 }
 
 // Of more than kMaxCombinedValueCount values, `divisions` combine only pairs. Two values have two pairs.
@@ -81,6 +85,24 @@ void AppendRuleCells(const Aggregate& aggregate, const PlanPtr& scan, const Summ
   if (totals.null_counts) AppendCells({*totals.null_counts}, cells);
 }
 
+// Adds the tests of the flags among `terms` against the counts and divisors of `aggregate`.
+void AddFlagTotals(const Aggregate& aggregate, const std::vector<Summand>& terms, const SummedRows& rows,
+                   PlanAnalyzer& analyzer, const std::string& recipient, Cells& cells) {
+  std::vector<AggregateCall> counts;
+  for (const AggregateCall& call : aggregate.calls) {
+    for (const Summand& summand : ListSummands(call, rows.definitions, rows.measures)) {
+      if (!summand.value)
+        counts.push_back({.function = kCountStar, .filter = CombineConditions(summand.conditions)});
+    }
+  }
+  const ColumnSet columns = GetPlainColumns(ListValues(terms));
+  const PlainFormChecker checker(rows, columns, analyzer.GetCatalog(), recipient);
+  cells.flags = ListFlagTotals(terms, counts, rows, checker, analyzer);
+  if (cells.flags.HasPredicates()) return;
+  for (const ExpressionPtr& deviation : cells.flags.deviations | std::views::join)
+    FindOrAppend(cells.predicates, deviation);
+}
+
 void AppendDisjunctCells(const ExpressionPtr& disjunction, std::vector<ExpressionPtr>& cells) {
   for (const ExpressionPtr& disjunct : disjunction->arguments) {
     std::vector<ExpressionPtr> conjuncts;
@@ -95,10 +117,11 @@ void AppendDisjunctCells(const ExpressionPtr& disjunction, std::vector<Expressio
 }  // namespace
 
 Cells ListEarlierCells(Aggregate aggregate, const SummedRows& rows, PlanAnalyzer& analyzer,
-                       ColumnId& next_id) {
+                       const std::string& recipient, ColumnId& next_id) {
   Cells cells{{MakeBoolean(true)}};
   std::vector<AggregateCall> counts;
   ColumnSet summed_columns;
+  std::vector<Summand> terms;
   for (AggregateCall& call : aggregate.calls) {
     if (IsCount(call)) continue;
     const bool is_variance = std::set{kVarPop, kVarSamp, kStddevPop, kStddevSamp}.contains(call.function);
@@ -108,9 +131,15 @@ Cells ListEarlierCells(Aggregate aggregate, const SummedRows& rows, PlanAnalyzer
     if (call.function != kSum) call.function = kAvg;
     if (call.arguments[0]->type == kBooleanType) call.arguments[0] = MakeCast(call.arguments[0], kBigintType);
     // A sum of constants counts the rows on each side of its conditions.
-    const ExpressionPtr value = ParseArgument(call, rows.definitions).value;
+    const Summand summand = ParseArgument(call, rows.definitions);
+    const ExpressionPtr& value = summand.value;
     if (!value) continue;
-    if (!IsColumn(value)) CheckComputedValue(value, rows, analyzer);
+    for (const ColumnId id :
+         IsColumn(value) ? GetColumns(value) : CheckComputedValue(value, rows, analyzer)) {
+      const PlanColumn column = FindColumn(rows.plan, id);
+      if (rows.measures.contains(id) && IsNumberType(column.type))
+        terms.push_back({.conditions = summand.conditions, .value = MakeColumn(column)});
+    }
     for (const ExpressionPtr& operand : ListOperands(value, rows)) {
       if (IsColumn(operand) && rows.hidden_columns.contains(operand->column))
         summed_columns.insert(operand->column);
@@ -140,6 +169,7 @@ Cells ListEarlierCells(Aggregate aggregate, const SummedRows& rows, PlanAnalyzer
       throw DetailError("it sums columns of several tables");
     AppendRuleCells(aggregate, node, rows, analyzer, next_id, cells.predicates);
   }
+  AddFlagTotals(aggregate, terms, rows, analyzer, recipient, cells);
   for (const ExpressionPtr& group : aggregate.groups) CheckLabel(group, rows, identifiers);
   for (const ExpressionPtr& conjunct : rows.conjuncts) {
     if (IsCallOf(conjunct, {kOr}) && ReadsOnly(conjunct, GetColumns(rows.plan)))

@@ -12,6 +12,6 @@ namespace tercet {
 
 // `rows` is the input of `aggregate`. Throws DetailError if no count can protect the rows.
 Cells ListEarlierCells(Aggregate aggregate, const SummedRows& rows, PlanAnalyzer& analyzer,
-                       ColumnId& next_id);
+                       const std::string& recipient, ColumnId& next_id);
 
 }  // namespace tercet
