@@ -15,6 +15,7 @@
 #include "server/postgres/error.h"
 #include "server/postgres/parameter_binder.h"
 #include "server/postgres/parameters.h"
+#include "server/sql/json_tree.h"
 #include "server/sql/parameter_rounding.h"
 #include "server/sql/sql_tokens.h"
 #include "server/sql/template_parser.h"
@@ -106,22 +107,49 @@ std::string ConvertToExactLiteral(const std::string& literal) {
   return fmt::format("({:.{}f})", value, std::max<size_t>(CountLiteralFractionDigits(literal), 1));
 }
 
+// `sql` with a DECIMAL of `scale` for each type name of `widening`.
+std::string ReplaceTypeNames(const std::string& sql, const CastWidening& widening, int scale) {
+  const std::vector<SqlToken> names = ListUnsizedTypeNames(sql, kNumericNames);
+  std::string widened_sql = sql;
+  for (const size_t index : widening.type_name_indexes | std::views::reverse) {
+    const std::string_view name = names.at(index).text;
+    widened_sql.replace(name.data() - sql.data(), name.size(),
+                        fmt::format(" DECIMAL({},{})", kDefaultIntegerDigits + scale, scale));
+  }
+  return widened_sql;
+}
+
+// The number of casts in `plan` from a DOUBLE to a DECIMAL of `scale`.
+size_t CountDoubleCasts(const json& plan, int scale) {
+  return std::ranges::count_if(ListNodes(plan, "expression_class", "BOUND_CAST"), [&](const json* cast) {
+    return cast->value(json::json_pointer("/child/return_type/id"), json()) == "DOUBLE" &&
+           cast->value(json::json_pointer("/return_type/type_info/scale"), json()) == scale;
+  });
+}
+
 // `sql` with each CastWidening that binds. A DOUBLE among `literals` counts as the DECIMAL with its digits.
 std::string WidenNumericCasts(PublicDatabase& database, std::string sql,
                               const std::vector<std::string>& literals) {
+  // A larger scale exposes the binary error of a DOUBLE, which turns a tie such as 61728.005.
+  constexpr int kMaxRoundedDoubleScale = 6;
+  constexpr int kMaxDoubleScale = 8;
+  const auto bind_plan = [&](const std::string& text) {
+    return json::parse(database.SerializePlan(BindParameters(text, literals)), nullptr,
+                       /*allow_exceptions=*/false);
+  };
   std::vector<std::string> exact_literals;
   std::ranges::transform(literals, std::back_inserter(exact_literals), ConvertToExactLiteral);
   while (const auto widening = FindCastWidening(database, exact_literals,
                                                 std::bind_front(BindParameters, sql), kNumericNames)) {
-    const std::vector<SqlToken> names = ListUnsizedTypeNames(sql, kNumericNames);
-    std::string widened_sql = sql;
-    for (const size_t index : widening->type_name_indexes | std::views::reverse) {
-      const std::string_view name = names.at(index).text;
-      widened_sql.replace(name.data() - sql.data(), name.size(), " " + widening->type);
+    int scale = widening->scale;
+    const json plan = bind_plan(ReplaceTypeNames(sql, *widening, scale));
+    if (!plan.contains("plans")) break;
+    if (scale > kMaxRoundedDoubleScale &&
+        CountDoubleCasts(plan, scale) > CountDoubleCasts(bind_plan(sql), scale)) {
+      if (widening->is_rounded) scale = kMaxRoundedDoubleScale;
+      if (scale > kMaxDoubleScale) break;
     }
-    const std::string plan = database.SerializePlan(BindParameters(widened_sql, literals));
-    if (!json::parse(plan, nullptr, /*allow_exceptions=*/false).contains("plans")) break;
-    sql = std::move(widened_sql);
+    sql = ReplaceTypeNames(sql, *widening, scale);
   }
   return sql;
 }

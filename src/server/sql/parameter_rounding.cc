@@ -1,7 +1,5 @@
 #include "server/sql/parameter_rounding.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <charconv>
 #include <map>
@@ -21,7 +19,6 @@ using Constants = std::set<const json*>;
 
 constexpr const char* kDigits = "0123456789";
 // Of a NUMERIC without a precision.
-constexpr int kDefaultIntegerDigits = 15;
 constexpr int kDefaultScale = 3;
 // Of a CastWidening. Leaves a sum 20 integer digits.
 constexpr int kMaxWidenedScale = 18;
@@ -109,6 +106,9 @@ class FractionTracer {
 
   // Nodes of the plan, each after those that it reads.
   const std::vector<const json*>& GetRoundingCasts() const { return rounding_casts_; }
+
+  // Whether a `round` to at most 3 digits encloses `cast`.
+  bool IsRoundedArgument(const json* cast) const { return rounded_arguments_.contains(cast); }
 
  private:
   // The bound of TraceExpression for each output of an operator; std::nullopt if its layout is unknown.
@@ -332,19 +332,27 @@ class RoundingSearch {
   }
 
   std::optional<CastWidening> FindWidening(std::span<const size_t> indexes, size_t digit_count) const {
-    const json syntax_tree =
-        json::parse(database_.SerializeSyntaxTree(sql_), nullptr, /*allow_exceptions=*/false);
+    if (!plan_.contains("plans")) return std::nullopt;
+    const json syntax_tree = ParseSyntaxTree();
     const std::vector<SqlToken> names = ListUnsizedTypeNames(sql_, checked_casts_.type_names);
-    for (const json* cast : ListRoundingCasts(indexes, digit_count)) {
-      const int scale =
-          std::min(GetType(cast->at("child")).at("type_info").value("scale", 0), kMaxWidenedScale);
-      CastWidening widening{{}, fmt::format("DECIMAL({},{})", kDefaultIntegerDigits + scale, scale)};
+    const auto list_name_indexes = [&](const json* cast) {
+      std::set<size_t> name_indexes;
       for (const json* written_cast : ListWrittenCasts(syntax_tree, *cast, sql_)) {
         const auto name = std::ranges::find(names, FindUnsizedTypeName(*written_cast, sql_).text.data(),
                                             [](const SqlToken& token) { return token.text.data(); });
-        if (name != names.end()) widening.type_name_indexes.insert(name - names.begin());
+        if (name != names.end()) name_indexes.insert(name - names.begin());
       }
-      if (!widening.type_name_indexes.empty()) return widening;
+      return name_indexes;
+    };
+    const FractionTracer tracer(plan_, sql_, checked_casts_, ListConstants(indexes), digit_count);
+    for (const json* cast : tracer.GetRoundingCasts()) {
+      const std::set<size_t> name_indexes = list_name_indexes(cast);
+      if (name_indexes.empty()) continue;
+      const bool is_rounded = std::ranges::all_of(tracer.GetRoundingCasts(), [&](const json* other) {
+        return tracer.IsRoundedArgument(other) || list_name_indexes(other) != name_indexes;
+      });
+      const int scale = GetType(cast->at("child")).at("type_info").value("scale", 0);
+      return CastWidening{name_indexes, std::min(scale, kMaxWidenedScale), is_rounded};
     }
     return std::nullopt;
   }
@@ -352,8 +360,27 @@ class RoundingSearch {
  private:
   std::vector<const json*> ListRoundingCasts(std::span<const size_t> indexes, size_t digit_count) const {
     if (!plan_.contains("plans")) return {};
-    return FractionTracer(plan_, sql_, checked_casts_, ListConstants(indexes), digit_count)
-        .GetRoundingCasts();
+    std::vector<const json*> casts =
+        FractionTracer(plan_, sql_, checked_casts_, ListConstants(indexes), digit_count).GetRoundingCasts();
+    if (casts.empty()) return casts;
+    const json syntax_tree = ParseSyntaxTree();
+    std::erase_if(casts, [&](const json* cast) { return HasWrittenPrecision(syntax_tree, *cast); });
+    return casts;
+  }
+
+  // Whether the statement writes `cast` with the precision and scale of its type. The plan does not show that
+  // for a cast that an alias or a position refers to.
+  bool HasWrittenPrecision(const json& syntax_tree, const json& cast) const {
+    if (GetType(cast).at("id") != "DECIMAL") return false;
+    const std::vector<const json*> written_casts = ListWrittenCasts(syntax_tree, cast, sql_);
+    return !written_casts.empty() && std::ranges::all_of(written_casts, [&](const json* written_cast) {
+      return written_cast->at("cast_type") == GetType(cast) &&
+             FindUnsizedTypeName(*written_cast, sql_).text.empty();
+    });
+  }
+
+  json ParseSyntaxTree() const {
+    return json::parse(database_.SerializeSyntaxTree(sql_), nullptr, /*allow_exceptions=*/false);
   }
 
   json BindText(const std::string& sql) const {

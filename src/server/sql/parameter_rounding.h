@@ -45,9 +45,13 @@ std::optional<size_t> FindFactorUnderCast(PublicDatabase& database, const std::v
                                           const std::function<bool(std::string_view literal)>& is_candidate,
                                           const std::set<std::string>& type_names);
 
+// Of a NUMERIC without a precision.
+inline constexpr int kDefaultIntegerDigits = 15;
+
 struct CastWidening {
   std::set<size_t> type_name_indexes;  // in ListUnsizedTypeNames
-  std::string type;                    // with the cast's 15 integer digits, and its operand's scale up to 18
+  int scale = 0;                       // of the cast's operand, up to 18
+  bool is_rounded = false;             // a `round` to at most 3 digits encloses each use of the cast
 };
 
 // The first cast to one of `type_names` without a precision that can round a DECIMAL which is computed from
