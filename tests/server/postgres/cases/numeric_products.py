@@ -121,7 +121,9 @@ def check_rounded_ties(federation: Federation, first_amount: str, amount_type: s
                     FROM answers.report, range(1000) t(i) WHERE id = 1) ORDER BY amount"""
     products = [(Decimal(first_amount) + index * CENT) * rate for index in range(1000)]
     with open_report(federation, PRICE_SQL) as connection:
-        check_sql(connection, sql, [float(rate)], [(value.quantize(CENT, ROUND_HALF_UP),) for value in products])
+        check_sql(
+            connection, sql, [float(rate)], [(value.quantize(CENT, ROUND_HALF_UP),) for value in products]
+        )
 
 
 def case_ties_of_column_with_large_scale(federation: Federation) -> None:
@@ -151,7 +153,10 @@ def case_referenced_cast_with_precision(federation: Federation) -> None:
     with open_report(federation, PRICE_SQL) as connection:
         for sql, expected_text in (
             ("SELECT (amount * %s)::numeric(18,3) FROM answers.report GROUP BY 1", "3.765"),
-            ("SELECT DISTINCT (amount * %s)::numeric(18,3) AS fee FROM answers.report WHERE fee > 0", "3.765"),
+            (
+                "SELECT DISTINCT (amount * %s)::numeric(18,3) AS fee FROM answers.report WHERE fee > 0",
+                "3.765",
+            ),
             (f"SELECT fee::numeric(18,2) FROM {fees_sql} GROUP BY 1", "3.76"),
         ):
             for rate in (RATE, float(RATE)):
