@@ -147,7 +147,8 @@ std::string WidenNumericCasts(PublicDatabase& database, std::string sql,
     if (scale > kMaxRoundedDoubleScale &&
         CountDoubleCasts(plan, scale) > CountDoubleCasts(bind_plan(sql), scale)) {
       if (widening->is_rounded) scale = kMaxRoundedDoubleScale;
-      if (scale > kMaxDoubleScale) break;
+      // A parameter with more digits gives inexact products at any scale.
+      if (scale > kMaxDoubleScale && widening->parameter_digit_count <= kMaxDoubleScale) break;
     }
     sql = ReplaceTypeNames(sql, *widening, scale);
   }

@@ -352,7 +352,7 @@ class RoundingSearch {
         return tracer.IsRoundedArgument(other) || list_name_indexes(other) != name_indexes;
       });
       const int scale = GetType(cast->at("child")).at("type_info").value("scale", 0);
-      return CastWidening{name_indexes, std::min(scale, kMaxWidenedScale), is_rounded};
+      return CastWidening{name_indexes, std::min(scale, kMaxWidenedScale), is_rounded, digit_count};
     }
     return std::nullopt;
   }

@@ -52,6 +52,7 @@ struct CastWidening {
   std::set<size_t> type_name_indexes;  // in ListUnsizedTypeNames
   int scale = 0;                       // of the cast's operand, up to 18
   bool is_rounded = false;             // a `round` to at most 3 digits encloses each use of the cast
+  size_t parameter_digit_count = 0;    // after the point
 };
 
 // The first cast to one of `type_names` without a precision that can round a DECIMAL which is computed from

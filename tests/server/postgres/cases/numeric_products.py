@@ -137,7 +137,7 @@ def case_ties_of_large_products(federation: Federation) -> None:
 
 
 def case_double_product_with_large_scale(federation: Federation) -> None:
-    """Outside a round, a product with a DOUBLE parameter and more than 8 decimal digits is refused."""
+    """Outside a round, a product of more than 8 decimal digits is refused for a short DOUBLE parameter."""
     product = "(amount * %(rate)s)::numeric"
     with open_report(federation, "SELECT 123456.01::DECIMAL(38,18) AS amount, id FROM loans") as connection:
         for outputs in (product, f"round({product}, 2), {product}"):
@@ -145,6 +145,8 @@ def case_double_product_with_large_scale(federation: Federation) -> None:
             check_error(execute_sql(connection, sql, {"rate": 0.5}), "42P18")
         sql = f"SELECT DISTINCT {product} FROM answers.report WHERE id > %(limit)s"
         check_sql(connection, sql, {"rate": Decimal("0.5"), "limit": 1.5}, [(Decimal("61728.005"),)])
+        sql = "SELECT count(*) FROM answers.report WHERE (id * %s)::numeric < 5"
+        check_sql(connection, sql, [1 / 1.0837], [(6,)])
 
 
 def case_referenced_cast_with_precision(federation: Federation) -> None:
