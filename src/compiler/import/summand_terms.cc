@@ -252,9 +252,15 @@ std::vector<Summand> ListSimpleTerms(const ExposedRows& rows, const Summand& sum
 }
 
 ColumnSet ListSingleUseColumns(const Aggregate& aggregate, const ExposedRows& rows) {
-  if (rows.source->GetIf<Scan>() == nullptr) return {};
+  const auto* scan = rows.source->GetIf<Scan>();
+  if (scan == nullptr) return {};
+  const auto scans_table = [&](const PlanPtr& input) {
+    return ListScannedColumns(input).contains(scan->table);
+  };
   std::vector<ExpressionPtr> expressions = GetExpressions(aggregate);
   for (const PlanPtr& node : ListNodes(rows.plan)) {
+    // A second occurrence of the table reads the same values under other column IDs.
+    if (std::ranges::count_if(node->inputs, scans_table) > 1) return {};
     if (node->GetIf<Project>() == nullptr)
       std::ranges::copy(GetExpressions(node->op), std::back_inserter(expressions));
   }

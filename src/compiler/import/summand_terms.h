@@ -46,7 +46,8 @@ Summand RemoveFactors(const ExposedRows& rows, Summand summand);
 std::vector<Summand> ListSimpleTerms(const ExposedRows& rows, const Summand& summand);
 
 // The columns of the scan that `aggregate` and its `rows` read exactly once, so that no group, filter or join
-// makes a factor of them constant. Empty above an inner aggregate or a union.
+// makes a factor of them constant. Empty above an inner aggregate or a union, and if `rows` scan the table
+// twice.
 ColumnSet ListSingleUseColumns(const Aggregate& aggregate, const ExposedRows& rows);
 
 // The groups of the table's numeric columns that can cancel each other within `terms`, which are results of

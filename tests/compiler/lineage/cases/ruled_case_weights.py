@@ -155,6 +155,22 @@ def case_constant_function_hides_no_difference(federation: Federation) -> None:
     )
 
 
+def case_second_scan_hides_no_difference(federation: Federation) -> None:
+    """A second scan fixes `rate`, so the totals show the undrawn amounts of bank 2."""
+    start_weighted_loans(federation, BANK_RULE)
+    calls = "sum(ead * exp(-rate)), sum(balance)"
+    for source in (
+        "loans JOIN (SELECT customer, rate AS r FROM loans) USING (customer) GROUP BY r",
+        "loans WHERE customer IN (SELECT customer FROM loans WHERE rate < 0.015)",
+        "loans WHERE customer NOT IN (SELECT customer FROM loans WHERE rate > 0.015)",
+        """(WITH base AS MATERIALIZED (SELECT customer, ead, balance, rate FROM loans)
+        FROM base JOIN (SELECT customer, rate AS r FROM base) USING (customer)) GROUP BY r""",
+    ):
+        check_row_count(federation, 0, calls, source)
+    products = "(VALUES ('auto'), ('card')) AS products(product)"
+    check_row_count(federation, 1, calls, f"loans JOIN {products} USING (product)")
+
+
 def case_shared_factors_keep_row(federation: Federation) -> None:
     """No combination of the totals shows the difference of `ead` and `balance`."""
     start_weighted_loans(federation, BANK_RULE)
