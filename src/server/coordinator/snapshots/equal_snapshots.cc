@@ -13,6 +13,9 @@
 namespace tercet {
 namespace {
 
+// No node stores a digest of a snapshot that was added under an earlier log format.
+constexpr int kFirstDigestFormat = 5;
+
 std::string FormatRowDigest(const StoredList& list) {
   return fmt::format("{} {}", CountSnapshotRows(list.snapshot), list.row_hash);
 }
@@ -123,7 +126,8 @@ void CompareRetainedSnapshots(const CoordinatorContext& context, SnapshotReplica
     std::set<std::string> retained_digests;
     const std::vector<LoggedSnapshot> snapshots = ListPrivateSnapshots(context, table);
     const auto lacks_digest = [&](const LoggedSnapshot& snapshot) {
-      return !store.ReadRestorableValue(snapshot.record->snapshot_id);
+      return snapshot.format >= kFirstDigestFormat &&
+             !store.ReadRestorableValue(snapshot.record->snapshot_id);
     };
     if (std::ranges::any_of(snapshots, lacks_digest) && !SyncRowDigests(context, store, snapshots)) {
       throw EnvironmentError(fmt::format("waiting for a worker of {} to supply the row digests of table {}",

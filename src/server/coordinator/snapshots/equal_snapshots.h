@@ -15,7 +15,7 @@ void CompareWithEarlierSnapshots(const CoordinatorContext& context, SnapshotRepl
 // Sets `record.equal_versions` for the `compared_tables` of its templates, and for all of them under
 // --allow-absent: a delivery that precedes the approval must not permit another argument or set of owners.
 // Skips the dropped and lost snapshots whose digest no node has. Throws EnvironmentError, also if the
-// coordinator lacks a digest and no worker responds.
+// coordinator lacks the digest of a snapshot of log format 5 or later and no worker responds.
 void CompareRetainedSnapshots(const CoordinatorContext& context, SnapshotReplicas& replicas,
                               ApprovalRecord& record);
 
