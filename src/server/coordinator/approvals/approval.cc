@@ -42,6 +42,17 @@ ApprovalReport MakeReport(const CoordinatorContext& context, const QueryPlan& pl
   return report;
 }
 
+// Whether `versions` has every owner's part of each private table among `tables`.
+bool HasAllSnapshots(const Federation& federation, const std::vector<std::string>& tables,
+                     const SnapshotVersions& versions) {
+  return std::ranges::all_of(tables, [&](const std::string& name) {
+    const TableDefinition& table = federation.tables.at(name);
+    return table.is_public || std::ranges::all_of(table.owners, [&](const std::string& owner) {
+             return versions.contains(name) && versions.at(name).contains(owner);
+           });
+  });
+}
+
 SnapshotVersions SelectPinnedVersions(const ApprovalReport& report, PinnedInputs pinned_inputs) {
   SnapshotVersions versions;
   if (pinned_inputs == PinnedInputs::kNone) return versions;
@@ -358,15 +369,29 @@ std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context, Sn
   BatchPlan plan = CompileScreenedBatch(catalog, bound_queries, options, context.stop_token);
   const bool allows_detail =
       AllowsDetail({.owner = context.organization, .recipient = record.recipient, .terms = record.terms});
-  const std::vector<ScreenedQuery> screened =
-      allows_detail ? ScreenQueries(catalog, bound_queries, options, context.stop_token)
-                    : ScreenWithGuards(catalog, bound_queries, options, context.stop_token);
+  // On placeholder manifests every summed column is a flag, so the guard would not be the one that runs.
+  CompileOptions guard_options = options;
+  for (const QueryPlan& query : plan.queries) {
+    if (!allows_detail && !query.refusal && HasAllSnapshots(context.federation, query.tables, versions))
+      guard_options.guarded_queries.insert(query.name);
+  }
+  std::vector<ScreenedQuery> screened = ScreenQueries(catalog, bound_queries, options, context.stop_token);
+  ScreenGuardedQueries(catalog, bound_queries, guard_options, screened, context.stop_token);
+  // A guard above a limit refuses no approval, as wider earlier terms would stay. Admission screens it.
+  std::vector<std::string> cost_notes(screened.size());
   for (size_t index = 0; index < screened.size(); ++index) {
     QueryPlan& query = plan.queries.at(index);
-    if (allows_detail || query.refusal || !screened[index].has_guard) continue;
-    query.refusal = screened[index].refusal;
-    query.disclosures = screened[index].disclosures;
-    query.cost = screened[index].cost;
+    if (query.refusal || !screened[index].has_guard) continue;
+    if (!guard_options.guarded_queries.contains(query.name)) {
+      cost_notes[index] = kUnguardedCostNote;
+    } else if (screened[index].refusal) {
+      cost_notes[index] =
+          fmt::format("{} WARNING: under these terms, a run on the current snapshots is refused: {}",
+                      kUnguardedCostNote, *screened[index].refusal);
+    } else {
+      query.disclosures = screened[index].disclosures;
+      query.cost = screened[index].cost;
+    }
   }
 
   PublicDatabase database(Catalog{});
@@ -391,8 +416,7 @@ std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context, Sn
     try {
       if (const auto query_template = report.refusal ? std::nullopt : ParseTemplate(query.sql))
         AddArgumentDisclosures(catalog, *query_template, options, context.stop_token, report.disclosures);
-      if (allows_detail && screened[index].has_guard && !report.refusal)
-        report.disclosures.emplace_back(kUnguardedCostNote);
+      if (!cost_notes[index].empty() && !report.refusal) report.disclosures.push_back(cost_notes[index]);
       AddApproval(context, database, query, request, plan.queries[index], history, report, record);
       report.is_approved |= !request.is_dry_run && report.is_required && !report.refusal;
     } catch (const UserError& error) {

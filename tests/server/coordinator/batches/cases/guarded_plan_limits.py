@@ -1,4 +1,4 @@
-"""Admission, `explain` and `approve` judge the guarded plan if it is the one that runs (bugs 997 and 998)."""
+"""Admission, `explain` and `approve` judge the guarded plan if it will run (bugs 997, 998, 1033, 1034)."""
 
 import json
 import re
@@ -23,6 +23,7 @@ OWNERS = ("a", "b", "c")
 JOINED = "FROM loans JOIN register USING (customer) GROUP BY sector"
 AVERAGE_SQL = f"SELECT sector, count(*), avg(amount) {JOINED}"
 GUARD_REMEDY = "only without the guard.*--allow-detail"
+GUARD_WARNING = f"WARNING: .* is refused: .*{GUARD_REMEDY}.*max_rounds"
 
 
 def load_loans(federation: Federation, row_count: int) -> None:
@@ -53,6 +54,12 @@ def explain_query(federation: Federation, query_file: str) -> dict:
     return json.loads(check_success(result, "explain").stdout)["queries"][0]
 
 
+def check_guard_refusal(federation: Federation, query_file: str) -> None:
+    result = federation.run_query(query_file)
+    pattern = f"{GUARD_REMEDY}.*max_rounds"
+    check_condition(result.exit_code == 1 and re.search(pattern, result.output), pattern, result)
+
+
 def case_costs_follow_the_terms(federation: Federation) -> None:
     """Each command prints the rounds of the plan that the terms select."""
     start_loans(federation)
@@ -78,11 +85,61 @@ def case_guard_exceeds_limit_at_approval(federation: Federation) -> None:
     query_file = federation.write_query(AVERAGE_SQL)
     disclosures = " ".join(explain_query(federation, query_file)["disclosures"])
     check_condition(re.search(GUARD_REMEDY, disclosures), "the refusal of the guarded plan", disclosures)
+    for report in approve_by_all(federation, query_file)[1:]:  # the recipient a always allows detail
+        check_condition(re.search(GUARD_WARNING, report), GUARD_WARNING, report)
+    check_guard_refusal(federation, query_file)
+    for report in approve_by_all(federation, query_file, "--allow-detail"):
+        check_condition(not re.search(GUARD_REMEDY, report), "no warning with --allow-detail", report)
+    check_success(federation.run_query(query_file), "run")
+
+
+def case_narrower_terms_replace_allow_detail(federation: Federation) -> None:
+    """One owner withdraws `--allow-detail` although the guarded plan exceeds `max_rounds`."""
+    start_loans(federation, "[limits]\nmax_rounds = 250\n")
+    query_file = federation.write_query(AVERAGE_SQL)
+    approve_by_all(federation, query_file, "--allow-detail")
     with federation.use_default_terms():
         result = federation.run_command("approve", query_file, organization="b")
-    check_condition(result.exit_code == 1 and re.search(GUARD_REMEDY, result.output), GUARD_REMEDY, result)
-    approve_by_all(federation, query_file, "--allow-detail")
-    check_success(federation.run_query(query_file), "run")
+    check_guard_refusal(federation, query_file)
+    check_condition(re.search(GUARD_WARNING, check_success(result, "approve").stdout), GUARD_WARNING, result)
+
+
+def case_approval_before_delivery(federation: Federation) -> None:
+    """On placeholder manifests the four amounts would be flags, whose guard exceeds the limits."""
+    amounts = ("amount", "paid", "collateral", "fee")
+    federation.start_nodes(
+        f"""CREATE TABLE loans (customer BIGINT NOT NULL, is_overdue BOOLEAN NOT NULL,
+                                {", ".join(f"{name} DECIMAL(18,2)" for name in amounts)});
+            CREATE TABLE register (customer BIGINT NOT NULL, sector INTEGER NOT NULL);""",
+        TABLES,
+    )
+    averages = ", ".join(f"avg({name})" for name in amounts)
+    query_file = federation.write_query(
+        f"SELECT sector, count(*), count(*) FILTER (is_overdue), {averages} {JOINED} ORDER BY sector"
+    )
+    for report in approve_by_all(federation, query_file):
+        check_condition(
+            "only if all owners allow detail" in report and not re.search(GUARD_REMEDY, report),
+            "the unguarded cost without a warning",
+            report,
+        )
+    federation.load_table(
+        "a", "register", "SELECT i AS customer, (i % 3)::INT AS sector FROM range(300) t(i)"
+    )
+    values = ", ".join(f"(i + {index})::DECIMAL(18,2) AS {name}" for index, name in enumerate(amounts))
+    for owner in ("b", "c"):
+        federation.load_table(
+            owner,
+            "loans",
+            f"SELECT i % 300 AS customer, i % 8 = 0 AS is_overdue, {values} FROM range(4800) t(i)",
+        )
+    check_rows(
+        federation.run_query(query_file),
+        [
+            [str(sector), "3200", "400", *(str(2398.5 + sector + index) for index in range(len(amounts)))]
+            for sector in range(3)
+        ],
+    )
 
 
 def case_guard_exceeds_limit_after_delivery(federation: Federation) -> None:
