@@ -63,8 +63,10 @@ class ReadColumnTracer {
     return std::move(calls_);
   }
 
-  std::set<OperatorOutput> TraceReadOutputs(const Json& plan, const std::set<const Json*>& operators) {
+  std::set<OperatorOutput> TraceReadOutputs(const Json& plan, const std::set<const Json*>& operators,
+                                            const std::set<const Json*>& unordered_readers) {
     traced_operators_ = operators;
+    unordered_readers_ = unordered_readers;
     MarkOutputs(TraceOperator(plan));
     std::set<OperatorOutput> outputs;
     for (const auto& source : read_sources_) {
@@ -76,16 +78,36 @@ class ReadColumnTracer {
  private:
   OutputSources TraceOperator(const Json& json) {
     OutputSources outputs = TraceOutputs(json);
+    if (unordered_readers_.contains(&json)) {
+      for (Sources& sources : outputs) RemoveTracedOutputs(json, sources);
+    }
     if (!traced_operators_.contains(&json)) return outputs;
     for (size_t index = 0; index < outputs.size(); ++index)
       outputs[index].emplace(OperatorOutput(&json, index));
     return outputs;
   }
 
+  // Removes the outputs of the traced operator whose rows `json` only projects or filters.
+  void RemoveTracedOutputs(const Json& json, Sources& sources) const {
+    const std::string& type = GetString(json, "type");
+    if (traced_operators_.contains(&json)) {
+      std::erase_if(sources, [&](const auto& source) {
+        const auto* output = std::get_if<OperatorOutput>(&source);
+        return output != nullptr && output->first == &json;
+      });
+    } else if (type == "LOGICAL_PROJECTION" || type == "LOGICAL_FILTER") {
+      RemoveTracedOutputs(json.at("children").at(0), sources);
+    } else if (type == "LOGICAL_CTE_REF") {
+      const auto definition = cte_definitions_.find(json.at("cte_index").get<uint64_t>());
+      if (definition != cte_definitions_.end()) RemoveTracedOutputs(*definition->second, sources);
+    }
+  }
+
   OutputSources TraceOutputs(const Json& json) {
     const std::string& type = GetString(json, "type");
     if (type == "LOGICAL_MATERIALIZED_CTE") {
       ctes_[json.at("table_index").get<uint64_t>()] = TraceOperator(json.at("children").at(0));
+      cte_definitions_[json.at("table_index").get<uint64_t>()] = &json.at("children").at(0);
       return TraceOperator(json.at("children").at(1));
     }
     if (type == "LOGICAL_CTE_REF" || type == "LOGICAL_DELIM_GET") {
@@ -150,6 +172,8 @@ class ReadColumnTracer {
       for (const Json& call : json.at("expressions")) {
         calls_.insert(&call);
         CollectSources(call, input, outputs.emplace_back(Sources{&call}));
+        if (unordered_readers_.contains(&call))
+          RemoveTracedOutputs(json.at("children").at(0), outputs.back());
       }
       outputs.resize(outputs.size() + json.at("grouping_functions").size());
     } else if (type == "LOGICAL_EXPRESSION_GET") {
@@ -202,10 +226,12 @@ class ReadColumnTracer {
   }
 
   const Federation& federation_;
-  std::map<uint64_t, OutputSources> ctes_;  // by DuckDB's table index
+  std::map<uint64_t, OutputSources> ctes_;           // by DuckDB's table index
+  std::map<uint64_t, const Json*> cte_definitions_;  // likewise
   Sources read_sources_;
   std::set<const Json*> calls_;
   std::set<const Json*> traced_operators_;
+  std::set<const Json*> unordered_readers_;
   ScannedColumns columns_;
 };
 
@@ -220,8 +246,9 @@ std::set<const Json*> ListUnreadCalls(const Json& plan, const Federation& federa
 }
 
 std::set<OperatorOutput> ListReadOutputs(const Json& plan, const Federation& federation,
-                                         const std::set<const Json*>& operators) {
-  return ReadColumnTracer(federation).TraceReadOutputs(plan, operators);
+                                         const std::set<const Json*>& operators,
+                                         const std::set<const Json*>& unordered_readers) {
+  return ReadColumnTracer(federation).TraceReadOutputs(plan, operators, unordered_readers);
 }
 
 }  // namespace tercet::importer

@@ -18,8 +18,10 @@ std::set<const Json*> ListUnreadCalls(const Json& plan, const Federation& federa
 // An operator and the index of one of its outputs.
 using OperatorOutput = std::pair<const Json*, size_t>;
 
-// The outputs of `operators`, which are in `plan`, that can affect the answer.
+// The outputs of `operators`, which are in `plan`, that can affect the answer. A CTE reference or aggregate
+// call in `unordered_readers` does not count, if only projections and filters separate it from the operator.
 std::set<OperatorOutput> ListReadOutputs(const Json& plan, const Federation& federation,
-                                         const std::set<const Json*>& operators);
+                                         const std::set<const Json*>& operators,
+                                         const std::set<const Json*>& unordered_readers);
 
 }  // namespace tercet::importer

@@ -19,20 +19,33 @@ struct OrderReaders {
     count = std::min<size_t>(count + other.count, 2);
     has_call |= other.has_call;
     has_answer |= other.has_answer;
+    has_limited_call |= other.has_limited_call;
+    limits.insert(other.limits.begin(), other.limits.end());
   }
+
+  // The repetitions of one LIMIT select the same rows, so its calls share only the order of its result.
+  bool IsShared() const { return count > 1 && (has_call || (has_limited_call && limits.size() > 1)); }
 
   size_t count = 0;  // 2 stands for any larger count
   bool has_call = false;
   bool has_answer = false;
+  bool has_limited_call = false;      // a call that reads through a LIMIT
+  std::set<std::string> limits = {};  // by GetRepetitionKey; "" for an answer without a LIMIT
 };
 
-constexpr OrderReaders kOneCall{.count = 1, .has_call = true};
+const OrderReaders kOneCall{.count = 1, .has_call = true};
 
 bool AggregatesInInputOrder(const Json& call) {
   const Function function = ResolveAggregateFunction(GetString(call, "name"));
   return call.at("aggregate_type") != "DISTINCT" && !HasValue(call, "order_bys") &&
          function != Function::kMode &&
          (function == Function::kAnyValue || HasProperty(function, FunctionProperty::kDependsOnRowOrder));
+}
+
+// An allow-list by name, because this is also evaluated for calls that the importer omits or refuses.
+bool IgnoresOrder(const Json& call) {
+  static const std::set<std::string> kNames = {"avg", "count", "count_star", "max", "min", "sum"};
+  return kNames.contains(GetString(call, "name"));
 }
 
 bool HasOwnOrder(const Json& window_call) { return HasValue(window_call, "orders"); }
@@ -55,6 +68,19 @@ void RemoveIdentifiers(Json& json) {
   for (Json& member : json) RemoveIdentifiers(member);
 }
 
+std::string GetRepetitionKey(Json json) {
+  RemoveIdentifiers(json);
+  return json.dump();
+}
+
+// The readers of the input of the operator `limit`, whose result has `readers`.
+OrderReaders GetLimitInputReaders(const Json& limit, const OrderReaders& readers) {
+  return {.count = 1,
+          .has_answer = readers.has_answer,
+          .has_limited_call = readers.has_call || readers.has_limited_call,
+          .limits = {GetRepetitionKey(limit)}};
+}
+
 class OrderTracer {
  public:
   explicit OrderTracer(const std::set<const Json*>& unread_calls) : unread_calls_(unread_calls) {}
@@ -63,7 +89,10 @@ class OrderTracer {
   void TraceOperator(const Json& json, OrderReaders readers) {
     const std::string& type = GetString(json, "type");
     const Json& children = json.at("children");
-    if (type == "LOGICAL_CTE_REF") cte_readers_[json.at("cte_index").get<uint64_t>()].AddReaders(readers);
+    if (type == "LOGICAL_CTE_REF") {
+      cte_readers_[json.at("cte_index").get<uint64_t>()].AddReaders(readers);
+      if (readers.count == 0) unordered_readers_.insert(&json);
+    }
     if (type == "LOGICAL_MATERIALIZED_CTE") {
       TraceOperator(children.at(1), readers);
       TraceOperator(children.at(0), cte_readers_[json.at("table_index").get<uint64_t>()]);
@@ -73,12 +102,14 @@ class OrderTracer {
     if (type == "LOGICAL_ORDER_BY" || type == "LOGICAL_LIMIT" ||
         (is_window && std::ranges::any_of(json.at("expressions"), HasOwnOrder))) {
       if (readers.count > 0) orders_[&json] = readers;
-      readers = type == "LOGICAL_LIMIT" ? OrderReaders{.count = 1, .has_answer = readers.has_answer}
-                                        : OrderReaders();
+      readers = type == "LOGICAL_LIMIT" ? GetLimitInputReaders(json, readers) : OrderReaders();
     } else if (type == "LOGICAL_DISTINCT") {
       readers = json.at("distinct_type") == "DISTINCT_ON" ? kOneCall : OrderReaders();
     } else if (type == "LOGICAL_AGGREGATE_AND_GROUP_BY") {
       readers = HasOrderedCall(json.at("expressions")) ? kOneCall : OrderReaders();
+      for (const Json& call : json.at("expressions")) {
+        if (IgnoresOrder(call)) unordered_readers_.insert(&call);
+      }
     }
     // Later readers follow the order in which such a window has evaluated the rows.
     if (is_window && std::ranges::any_of(json.at("expressions"), InheritsInputOrder))
@@ -90,20 +121,19 @@ class OrderTracer {
   }
 
   std::map<const Json*, SharedOrder> ListSharedOrders(const Json& plan, const Federation& federation) const {
-    if (std::ranges::none_of(orders_ | std::views::values, &OrderReaders::has_call)) return {};
+    if (std::ranges::none_of(orders_ | std::views::values, [](const OrderReaders& readers) {
+          return readers.has_call || readers.has_limited_call;
+        }))
+      return {};
     std::map<std::string, std::set<const Json*>> repetitions;  // by operator, without its identifiers
-    for (const Json* json : orders_ | std::views::keys) {
-      Json key = *json;
-      RemoveIdentifiers(key);
-      repetitions[key.dump()].insert(json);
-    }
+    for (const Json* json : orders_ | std::views::keys) repetitions[GetRepetitionKey(*json)].insert(json);
     std::map<const Json*, SharedOrder> shared_orders;
     for (const std::set<const Json*>& operators : repetitions | std::views::values) {
       OrderReaders readers;
       for (const Json* json : operators) readers.AddReaders(orders_.at(json));
-      if (readers.count < 2 || !readers.has_call) continue;
+      if (!readers.IsShared()) continue;
       SharedOrder shared{.orders_answer = readers.has_answer};
-      for (const auto& [json, index] : ListReadOutputs(plan, federation, operators))
+      for (const auto& [json, index] : ListReadOutputs(plan, federation, operators, unordered_readers_))
         shared.read_outputs.insert(index);
       for (const Json* json : operators) shared_orders[json] = shared;
     }
@@ -122,6 +152,7 @@ class OrderTracer {
   const std::set<const Json*>& unread_calls_;
   std::map<uint64_t, OrderReaders> cte_readers_;  // by DuckDB's table index
   std::map<const Json*, OrderReaders> orders_;
+  std::set<const Json*> unordered_readers_;  // CTE references and aggregate calls that ignore the order
 };
 
 }  // namespace
@@ -129,7 +160,7 @@ class OrderTracer {
 std::map<const Json*, SharedOrder> ListSharedOrders(const Json& plan, const Federation& federation,
                                                     const std::set<const Json*>& unread_calls) {
   OrderTracer tracer(unread_calls);
-  tracer.TraceOperator(plan, {.count = 1, .has_answer = true});
+  tracer.TraceOperator(plan, {.count = 1, .has_answer = true, .limits = {""}});
   return tracer.ListSharedOrders(plan, federation);
 }
 
