@@ -18,8 +18,9 @@ AggregateCall AttachOrder(AggregateCall call, const std::vector<SortKey>& order)
 }
 
 std::vector<SortKey> DetachOrder(AggregateCall& call) {
-  if (!HasProperty(call.function, FunctionProperty::kDependsOnRowOrder)) return {};
-  const size_t argument_count = call.function == Function::kStringAgg ? 2 : 1;
+  const bool is_nth_value = call.function == Function::kNthValue;
+  if (!is_nth_value && !HasProperty(call.function, FunctionProperty::kDependsOnRowOrder)) return {};
+  const size_t argument_count = is_nth_value || call.function == Function::kStringAgg ? 2 : 1;
   std::vector<SortKey> order;
   for (size_t index = argument_count; index + 1 < call.arguments.size(); index += 2) {
     const int64_t flags = std::get<BigInt>(call.arguments[index + 1]->value).get_si();

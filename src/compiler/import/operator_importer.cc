@@ -112,8 +112,11 @@ std::optional<Window> OrderPeers(Window& window, const std::vector<SortKey>& tie
   auto& [call, frame] = window.calls.front();
   std::optional<Window> peers;
   if (frame.is_range && ReadsValueOfFrame(call)) {
-    if (call.function == Function::kNthValue && !GetColumns(call.arguments.back()).empty())
+    if (call.function == Function::kNthValue && !GetColumns(call.arguments.back()).empty()) {
+      // Peers can have different results, so the call itself sorts its frame.
+      call = AttachOrder(AttachOrder(call, window.order), tie_order);
       return std::nullopt;
+    }
     const std::vector<ExpressionPtr> keys = GetExpressions(Window{window.partitions, window.order});
     const WindowFrame all_rows{.is_range = false, .end = std::nullopt};
     if (frame.start && frame.end) {
