@@ -25,7 +25,8 @@ struct DatedAnswer {
   std::set<std::string> stale_owners;
   // If false, the output is committed, and may turn out to replace the answer of its date and arguments.
   bool is_opened = true;
-  std::string template_id;  // empty unless the report is a template
+  std::string template_id;                // empty unless the report is a template
+  std::vector<std::string> pivot_labels;  // empty unless the report's latest answer has some, too
 };
 
 struct ReleasedReport {

@@ -11,6 +11,7 @@
 #include "log/reruns.h"
 #include "server/api/report_arguments.h"
 #include "server/coordinator/policy/policy_lookup.h"
+#include "server/sql/pivot_labels.h"
 
 namespace tercet {
 namespace {
@@ -123,20 +124,27 @@ std::vector<ReleasedReport> ReportIndex::ListReports() {
     ReleasedReport report{name, report_runs.number};
     std::pair<std::string, uint64_t> latest_order;
     std::string latest_batch_id;
+    std::map<size_t, const std::string*> sql_by_answer;
     for (const auto& [key, runs] : report_runs.runs) {
       if (runs.unopened) report.answers.push_back(runs.unopened->answer);
       if (!runs.released) continue;
       report.answers.push_back(runs.released->answer);
+      const std::string& sql = runs.released->batch->queries[runs.released->query_index].sql;
+      sql_by_answer[report.answers.size() - 1] = &sql;
       if (std::pair order(key.first, runs.released->log_index); order > latest_order) {
         latest_order = std::move(order);
         report.latest_answer = report.answers.size() - 1;
-        report.sql = runs.released->batch->queries[runs.released->query_index].sql;
+        report.sql = sql;
         report.policy_hash = runs.released->batch->policy_hash;
         report.load_policy = std::bind_front(&ReportIndex::LoadPolicy, this, report.policy_hash);
         latest_batch_id = runs.released->answer.exact_batch_id;
       }
     }
     if (latest_batch_id.empty()) continue;
+    if (const std::vector<std::string> labels = ListPivotLabels(report.sql); !labels.empty()) {
+      for (const auto& [index, sql] : sql_by_answer)
+        report.answers[index].pivot_labels = *sql == report.sql ? labels : ListPivotLabels(*sql);
+    }
     try {
       report.columns = LoadColumns(name, latest_batch_id);
     } catch (const EnvironmentError& error) {

@@ -17,7 +17,7 @@
 namespace tercet {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatedAnswer, business_date, arguments, batch_id, absent_owners,
-                                   stale_owners, template_id)
+                                   stale_owners, template_id, pivot_labels)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReleasedReport, name, number, answers, columns, latest_answer, sql,
                                    has_unverified_types)
 

@@ -54,35 +54,23 @@ bool DifferOnlyInArguments(std::string_view left, std::string_view right, const 
   return left == right;
 }
 
-// The lower-case tokens of the IN lists of each FOR or ON clause that follows a PIVOT.
-std::vector<std::string> ListPivotLabels(const std::vector<SqlToken>& tokens) {
-  enum class Scope { kOther, kPivotClause, kLabelList };
+// The lower-case PIVOT labels of `latest`, except those for which `answer` has the same spelling and no
+// other.
+std::vector<std::string> ListChangedLabels(const DatedAnswer& latest, const DatedAnswer& answer) {
   std::vector<std::string> labels;
-  std::vector<Scope> scopes = {Scope::kOther};  // of the statement and of each open parenthesis
-  bool follows_pivot = false;
-  SqlToken previous;
-  for (const SqlToken& token : tokens) {
-    follows_pivot |= token.Matches("pivot") || token.Matches("pivot_wider");
-    const Scope scope = scopes.back();
-    if (token.Matches("(")) {
-      const bool starts_list = scope == Scope::kPivotClause && previous.Matches("in");
-      scopes.push_back(starts_list || scope == Scope::kLabelList ? Scope::kLabelList : Scope::kOther);
-    } else if (token.Matches(")")) {
-      if (scopes.size() > 1) scopes.pop_back();
-    } else if (scope == Scope::kLabelList) {
-      labels.push_back(ConvertToLowerCase(token.GetValue()));
-    } else if (follows_pivot && (token.Matches("for") || token.Matches("on"))) {
-      scopes.back() = Scope::kPivotClause;
-    } else if (token.Matches("where") || token.Matches("using")) {
-      scopes.back() = Scope::kOther;
-    }
-    previous = token;
+  for (const std::string& label : latest.pivot_labels) {
+    std::string lower_label = ConvertToLowerCase(label);
+    const auto equal_count = std::ranges::count(answer.pivot_labels, label);
+    if (equal_count == 0 ||
+        equal_count != std::ranges::count(answer.pivot_labels, lower_label, ConvertToLowerCase))
+      labels.push_back(std::move(lower_label));
   }
   return labels;
 }
 
-// By character of `name`, a column of the report `tokens`: whether it is in a PIVOT label or a string.
-std::vector<bool> MarkValueCharacters(const std::string& name, const std::vector<SqlToken>& tokens) {
+// By character of `name`, a column of the report `tokens`: whether it is in one of `labels` or a string.
+std::vector<bool> MarkValueCharacters(const std::string& name, const std::vector<SqlToken>& tokens,
+                                      const std::vector<std::string>& labels) {
   std::vector<bool> is_value(name.size());
   const auto mark_range = [&](size_t start, size_t end) {
     for (size_t index = start; index < end; ++index) is_value[index] = true;
@@ -94,7 +82,7 @@ std::vector<bool> MarkValueCharacters(const std::string& name, const std::vector
     const std::string_view delimiters = is_expression ? "_()\"., " : "_";
     return delimiters.find(delimited_name[index]) != std::string_view::npos;
   };
-  for (const std::string& label : ListPivotLabels(tokens)) {
+  for (const std::string& label : labels) {
     for (size_t start = delimited_name.find(label, 1); start != std::string::npos;
          start = delimited_name.find(label, start + 1)) {
       if (start + label.size() < delimited_name.size() && is_delimiter(start - 1) &&
@@ -114,10 +102,12 @@ std::vector<bool> MarkValueCharacters(const std::string& name, const std::vector
 
 // Ignores the letter case of identifiers, but not that of the values which `name` contains.
 std::optional<size_t> FindSameColumn(const std::vector<std::string>& names, const std::string& name,
-                                     const std::string& sql) {
+                                     const std::string& sql, const DatedAnswer& latest,
+                                     const DatedAnswer& answer) {
   auto match = std::ranges::find(names, name);
   if (match == names.end() && FindColumn(names, name)) {
-    const std::vector<bool> is_value = MarkValueCharacters(name, TokenizeSql(sql));
+    const std::vector<bool> is_value =
+        MarkValueCharacters(name, TokenizeSql(sql), ListChangedLabels(latest, answer));
     const auto normalize_case = [&](std::string text) {
       for (size_t index = 0; index < std::min(text.size(), is_value.size()); ++index) {
         if (!is_value[index]) text[index] = ConvertLetterToLowerCase(text[index]);
@@ -143,7 +133,8 @@ std::vector<std::optional<size_t>> MatchColumns(const ReleasedReport& report, co
   std::vector<std::optional<size_t>> sources;
   for (const std::string& name : report.columns.column_names) {
     const size_t column = sources.size();
-    std::optional<size_t>& source = sources.emplace_back(FindSameColumn(names, name, report.sql));
+    std::optional<size_t>& source =
+        sources.emplace_back(FindSameColumn(names, name, report.sql, latest, answer));
     // Within one text, the position decides: a constant of another column can equal an argument.
     const bool has_same_text = latest.template_id == answer.template_id && column < names.size();
     if (has_same_text && name.find("CAST('") != std::string::npos &&

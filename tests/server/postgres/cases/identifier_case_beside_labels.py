@@ -50,3 +50,14 @@ def case_label_in_name_of_expression(federation: Federation) -> None:
         run_report(federation, sql.format(label), business_date)
     with open_connection(federation) as connection:
         check_sql(connection, "SELECT #2 FROM answers.report", None, [(None,), (350,)])
+
+
+def case_identifier_case_with_equal_labels(federation: Federation) -> None:
+    """sum(eur) continues sum(EUR), since both read the label 'EUR'."""
+    sql = """SELECT sum({}) FROM (SELECT if(id < 5, 'EUR', 'USD') AS currency, amount FROM loans)
+             PIVOT (sum(amount) FOR currency IN ('EUR', 'USD'))"""
+    start_loans(federation)
+    for business_date, identifier in zip(DATES, ("EUR", "eur"), strict=False):
+        run_report(federation, sql.format(identifier), business_date)
+    with open_connection(federation) as connection:
+        check_sql(connection, "SELECT #2 FROM answers.report", None, [(100,), (100,)])
