@@ -49,3 +49,9 @@ def case_first_and_last_beside_filtered_count(federation: Federation) -> None:
     sql = """SELECT (SELECT first(amount) FROM sorted), *
              FROM (SELECT last(amount), count(*) FILTER (borrower = 'b0') FROM sorted)"""
     check_rows(federation, sql, [["0", "1199997", "57143"]])
+
+
+def case_top_rows_and_reversed_limit(federation: Federation) -> None:
+    """Control: a LIMIT 1 in the reverse order replaces `last`."""
+    sql = "(SELECT amount FROM sorted LIMIT 2) UNION ALL (SELECT amount FROM loans ORDER BY day DESC LIMIT 1)"
+    check_rows(federation, sql, [["0"], ["3"], ["1199997"]])
