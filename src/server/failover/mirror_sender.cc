@@ -7,6 +7,7 @@
 
 #include "common/encryption/state_encryption.h"
 #include "common/threads.h"
+#include "log/record_json.h"
 #include "server/failover/file_repair.h"
 #include "server/failover/mirrored_files.h"
 #include "server/storage/withdrawn_keys.h"
@@ -22,14 +23,30 @@ bool IsUnreadable(const std::filesystem::path& path) {
   return GetSystemFileSystem().Exists(path) && ComputeFileDigest(path).hash.empty();
 }
 
+bool IsWithdrawnKeysPath(const std::filesystem::path& path) {
+  return (path.parent_path() == "withdrawn_keys" || path.parent_path() == "former_member_keys") &&
+         path.extension() == ".value" && IsIdentifier(path.stem().string());
+}
+
+void WriteRepairedFile(const std::filesystem::path& path, const std::string& content) {
+  try {
+    WriteFileAtomically(path, content, GetSystemFileSystem(), WriteMode::kTruncateOwnerOnly);
+    spdlog::warn("event=file_repaired_from_mirror path={}", path.string());
+  } catch (const EnvironmentError& error) {
+    spdlog::warn("event=file_not_repaired cause={:?}", error.what());
+  }
+}
+
 }  // namespace
 
-MirrorSender::MirrorSender(Election& election, Leadership& leadership, std::filesystem::path state_directory)
+MirrorSender::MirrorSender(Election& election, Leadership& leadership, std::filesystem::path state_directory,
+                           std::shared_ptr<EnforcedKeys> enforced_keys)
     : election_(election),
       leadership_(leadership),
       transport_(election.GetTransport()),
       endpoint_(election.GetVoterEndpoint(election.GetPeerIndex())),
-      state_directory_(std::move(state_directory)) {}
+      state_directory_(std::move(state_directory)),
+      enforced_keys_(std::move(enforced_keys)) {}
 
 CallOptions MirrorSender::GetCallOptions(uint64_t byte_count) const {
   return {
@@ -134,17 +151,18 @@ void MirrorSender::SendDifferingFile(Session& session, const std::string& path,
   const std::filesystem::path own_path = state_directory_ / path;
   const FileDigest& copy = inventory.files.at(path);
   if (path == kLedgerFileName) return SendDifferingLedger(session, copy);
-  if (!GetSystemFileSystem().Exists(own_path)) return SendFile(session, path, /*is_append=*/false);
-  if (inventory.intact_values.contains(path) && !IsIntactValue(own_path)) {
+  const bool is_missing = !GetSystemFileSystem().Exists(own_path);
+  const bool is_copy_intact = inventory.intact_values.contains(path);
+  if (IsWithdrawnKeysPath(path) && !IsIntactValue(own_path)) {
+    if (is_copy_intact)
+      return RestoreWithdrawnKeys(session, path, ReadMirroredFile(session, path, copy.byte_count));
+    if (is_missing && enforced_keys_->contains(path))
+      return RestoreWithdrawnKeys(session, path, std::nullopt);
+  }
+  if (is_missing) return SendFile(session, path, /*is_append=*/false);
+  if (is_copy_intact && !IsIntactValue(own_path)) {
     session.pending_paths.erase(path);
-    const std::string content = ReadMirroredFile(session, path, copy.byte_count);
-    try {
-      WriteFileAtomically(own_path, content, GetSystemFileSystem(), WriteMode::kTruncateOwnerOnly);
-      spdlog::warn("event=file_repaired_from_mirror path={}", own_path.string());
-    } catch (const EnvironmentError& error) {
-      spdlog::warn("event=file_not_repaired cause={:?}", error.what());
-    }
-    RestoreEnforcedKeys(session, path);
+    WriteRepairedFile(own_path, ReadMirroredFile(session, path, copy.byte_count));
   } else if (ComputeFileDigest(own_path).hash.empty()) {
     // Neither disk has an intact version. An empty file counts as corrupt, as this one does.
     session.pending_paths.erase(path);
@@ -155,22 +173,34 @@ void MirrorSender::SendDifferingFile(Session& session, const std::string& path,
   }
 }
 
-void MirrorSender::SetEnforcedKeys(const Federation& federation) {
+void MirrorSender::AddEnforcedKeys(std::string_view directory_name, const std::string& name,
+                                   const Organization& keys) {
+  if (keys.revoked_certificates.empty() && keys.retired_ca_certificates.empty()) return;
   const std::scoped_lock lock(mutex_);
-  enforced_keys_ = federation.organizations;
+  Organization& enforced = (*enforced_keys_)[fmt::format("{}/{}.value", directory_name, name)];
+  enforced = MergeOrganizations(keys, enforced);
 }
 
-void MirrorSender::RestoreEnforcedKeys(Session& session, const std::filesystem::path& path) {
-  const auto keys = enforced_keys_.find(path.stem());
-  if (path.parent_path() != "withdrawn_keys" || keys == enforced_keys_.end() ||
-      !IsIntactValue(state_directory_ / path))
-    return;
-  Federation federation;
-  federation.organizations.insert(*keys);
-  WithdrawnKeyStore store(state_directory_, GetSystemFileSystem());
-  store.ApplyKeys(federation);
-  store.StoreKeys(federation);
-  SendFile(session, path, /*is_append=*/false);
+void MirrorSender::SetFileKeys(const Federation& federation) {
+  const std::scoped_lock lock(mutex_);
+  file_keys_ = federation.organizations;
+}
+
+void MirrorSender::RestoreWithdrawnKeys(Session& session, const std::filesystem::path& path,
+                                        const std::optional<std::string>& copy) {
+  const std::string name = path.stem();
+  Organization keys;
+  if (enforced_keys_->contains(path)) {
+    keys = enforced_keys_->at(path);
+  } else if (path.parent_path() == "withdrawn_keys" && file_keys_.contains(name)) {
+    keys = file_keys_.at(name);
+  }
+  if (copy) keys = MergeOrganizations(keys, nlohmann::json::parse(DecodeValueFile(*copy)));
+  const std::string content = EncodeValueFile(name, FormatWithdrawnKeys(name, keys));
+  WriteRepairedFile(state_directory_ / path, content);
+  session.pending_paths.erase(path);
+  session.file_sizes[path] = content.size();
+  if (content != copy) SendUpdate({.session_id = session.id, .path = path}, content);
 }
 
 void MirrorSender::SendUpdate(const FileUpdate& update, std::string bytes) {
@@ -263,6 +293,7 @@ void MirrorSender::CopyState(const LogReader& read_log, const std::stop_token& s
     const std::scoped_lock lock(mutex_);
     paths = ListMirroredPaths(state_directory_);
     for (const auto& [path, digest] : inventory.files) paths.insert(path);
+    for (const auto& [path, keys] : *enforced_keys_) paths.insert(path);
     session_ = Session{.id = inventory.session_id, .pending_paths = paths};
   }
   bool is_open = true;
@@ -390,25 +421,30 @@ void MirrorSender::VerifyLedgers() {
 void MirrorSender::VerifyWithdrawnKeys() {
   const std::scoped_lock lock(mutex_);
   if (!CheckSession() || !session_.value().is_current) return;
+  std::set<std::string> paths;
   for (const std::string_view directory_name : {"withdrawn_keys", "former_member_keys"}) {
     for (const std::string& key :
-         ChecksummedStore(state_directory_ / directory_name, GetSystemFileSystem()).ListKeys()) {
-      const std::string path = fmt::format("{}/{}.value", directory_name, key);
-      const FileDigest own = ComputeFileDigest(state_directory_ / path);
-      const FileRange range{.session_id = session_.value().id, .path = path, .byte_count = UINT64_MAX};
-      if (own !=
-          CallMethod(transport_, endpoint_, kDigestMirrorFile, range, GetCallOptions(own.byte_count))) {
-        SendInSession([&](const Session&) {
-          throw EnvironmentError(fmt::format("the two copies of {} differed, and are being repaired", path));
-        });
-        return;
-      }
-      if (!IsIntactValue(state_directory_ / path)) {
-        throw EnvironmentError(
-            fmt::format("both copies of {} are damaged: save the current member file of {} at both "
-                        "coordinators, delete the damaged file at both, and restart the active one",
-                        path, key));
-      }
+         ChecksummedStore(state_directory_ / directory_name, GetSystemFileSystem()).ListKeys())
+      paths.insert(fmt::format("{}/{}.value", directory_name, key));
+  }
+  for (const auto& [path, byte_count] : session_.value().file_sizes) {
+    if (IsWithdrawnKeysPath(path)) paths.insert(path);
+  }
+  for (const std::string& path : paths) {
+    const FileDigest own = ComputeFileDigest(state_directory_ / path);
+    const FileRange range{.session_id = session_.value().id, .path = path, .byte_count = UINT64_MAX};
+    if (!GetSystemFileSystem().Exists(state_directory_ / path) ||
+        own != CallMethod(transport_, endpoint_, kDigestMirrorFile, range, GetCallOptions(own.byte_count))) {
+      SendInSession([&](const Session&) {
+        throw EnvironmentError(fmt::format("the two copies of {} differed, and are being repaired", path));
+      });
+      return;
+    }
+    if (!IsIntactValue(state_directory_ / path)) {
+      throw EnvironmentError(
+          fmt::format("both copies of {} are damaged: save the current member file of {} at both "
+                      "coordinators, delete the damaged file at both, and restart the active one",
+                      path, std::filesystem::path(path).stem().string()));
     }
   }
 }

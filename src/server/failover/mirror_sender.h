@@ -12,6 +12,7 @@
 #include <filesystem>
 #include <functional>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <set>
@@ -28,13 +29,21 @@ class MirrorSender {
   // Calls its argument with the log's store, under the lock that the log's writes hold.
   using LogReader = std::function<void(const std::function<void(const LogStore&)>&)>;
 
-  MirrorSender(Election& election, Leadership& leadership, std::filesystem::path state_directory);
+  // The revocations and retired CAs that this process has enforced, by the path of their file.
+  using EnforcedKeys = std::map<std::string, Organization>;
+
+  // `enforced_keys` passes from each term's MirrorSender to the next one's.
+  MirrorSender(Election& election, Leadership& leadership, std::filesystem::path state_directory,
+               std::shared_ptr<EnforcedKeys> enforced_keys = std::make_shared<EnforcedKeys>());
 
   // Runs `change`, which replaces, extends or removes the file `path`, and copies the result. No later write
   // overtakes it, not even one of a thread that has read the file.
   void CopyFileChange(const std::filesystem::path& path, bool is_append, const std::function<void()>& change);
-  // Sets the revocations and retired CAs that a repair of a WithdrawnKeyStore file adds to the mirror's copy.
-  void SetEnforcedKeys(const Federation& federation);
+  // Records the revocations and retired CAs of `keys`, so that the mirror gets them even if the file of
+  // `name` in `directory_name` is damaged or missing.
+  void AddEnforcedKeys(std::string_view directory_name, const std::string& name, const Organization& keys);
+  // Sets the keys that a repair in withdrawn_keys/ adds for an organization without enforced ones.
+  void SetFileKeys(const Federation& federation);
   // A LogStore::WriteObserver.
   void CopyLogUpdate(const LogStore& store, uint64_t kept_index);
   // Until `stop_token` stops: checks the session, and makes the mirror current whenever it is not.
@@ -87,9 +96,10 @@ class MirrorSender {
   bool RepairOwnLedger(const Session& session, uint64_t copy_bytes);
   // A step of the initial copy. If only the passive coordinator's file is intact, it repairs this one's.
   void SendDifferingFile(Session& session, const std::string& path, const MirrorInventory& inventory);
-  // If `path` is a WithdrawnKeyStore file, adds enforced_keys_ to it, and sends it. The mirror's copy, which
-  // has repaired it, may predate a revocation.
-  void RestoreEnforcedKeys(Session& session, const std::filesystem::path& path);
+  // For a file of withdrawn keys that is damaged or missing here. Gives both disks the union of the enforced
+  // keys and the mirror's `copy`, which may predate a revocation. The mirror gets it even if this disk fails.
+  void RestoreWithdrawnKeys(Session& session, const std::filesystem::path& path,
+                            const std::optional<std::string>& copy);
   void SendFile(Session& session, const std::string& path, bool is_append, const StateVersion& version = {});
   std::string ReadMirroredFile(const Session& session, const std::string& path, uint64_t byte_count);
   void SendUpdate(const FileUpdate& update, std::string bytes);
@@ -105,7 +115,8 @@ class MirrorSender {
   std::atomic<uint64_t> ledger_repair_count_ = 0;
   std::mutex mutex_;  // locked after the log's
   std::optional<Session> session_;
-  std::map<std::string, Organization> enforced_keys_;  // by name
+  const std::shared_ptr<EnforcedKeys> enforced_keys_;
+  std::map<std::string, Organization> file_keys_;  // by name
   uint64_t write_count_ = 0;
   std::string failure_;  // why there is no session
 };

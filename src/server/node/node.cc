@@ -134,7 +134,11 @@ class RestartableNode : public Node {
                               std::bind_front(&RestartableNode::RequestReplacement, this),
                               std::bind_front(&RestartableNode::RequestSuccession, this),
                               [this](const PolicyDocument& next) { CheckPolicy(next); },
-                              std::bind_front(&RestartableNode::RequestRestart, this)};
+                              std::bind_front(&RestartableNode::RequestRestart, this),
+                              [this](const std::string& name, const Organization& keys) {
+                                if (options_.mirror != nullptr)
+                                  options_.mirror->AddEnforcedKeys("former_member_keys", name, keys);
+                              }};
     try {
       policies_.SetCurrentPolicy(source.file_policy, document);
     } catch (const EnvironmentError& error) {
@@ -144,7 +148,8 @@ class RestartableNode : public Node {
     services_ = start(config_, federation, std::move(transport_options), options_, source);
     // Only now, since an invalid retired CA would fail every later start.
     if (withdrawn_keys) {
-      options_.mirror->SetEnforcedKeys(federation);
+      for (const auto& [name, keys] : federation.organizations)
+        options_.mirror->AddEnforcedKeys("withdrawn_keys", name, keys);
       withdrawn_keys->StoreKeys(federation);
     }
     spdlog::info("event=node_started role={} address={} version={} policy_hash={}", GetRoleName(config_.role),

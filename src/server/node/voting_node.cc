@@ -68,6 +68,8 @@ struct VoterStorage {
   const DirectoryLock lock;
   Voter voter;
   DiskStateStore disk;
+  const std::shared_ptr<MirrorSender::EnforcedKeys> enforced_keys =
+      std::make_shared<MirrorSender::EnforcedKeys>();
 };
 
 class VotingNode : public Node {
@@ -165,8 +167,8 @@ class VotingNode : public Node {
     if (HasOutdatedKeys()) throw EnvironmentError("the voter has yet to restart with the withdrawn keys");
     Leadership leadership(election_, first_record);
     if (leadership.GetEndToken().stop_requested()) return;
-    MirrorSender mirror(election_, leadership, config_.state_directory);
-    mirror.SetEnforcedKeys(federation_);  // for a handover, if the services do not start
+    MirrorSender mirror(election_, leadership, config_.state_directory, storage_->enforced_keys);
+    mirror.SetFileKeys(federation_);  // for a handover, if the services do not start
     // A coordinator that cannot serve keeps the term only while the other one cannot take over.
     std::string last_cause;
     do {

@@ -33,6 +33,14 @@ bool IsIdentifier(std::string_view text) {
          });
 }
 
+std::string EncodeValueFile(const std::string& key, std::string_view value) {
+  return MakeHeader(key, value).append(value);
+}
+
+std::string DecodeValueFile(std::string_view content) {
+  return std::string(content.substr(content.find('\n') + 1));
+}
+
 // Excludes other operations on one key, so that no reader sees a value before it is durable.
 class ChecksummedStore::KeyLock {
  public:
@@ -79,7 +87,7 @@ std::optional<std::string> ChecksummedStore::ReadValue(const std::string& key) c
   } catch (const CorruptFileError&) {
     content.clear();  // fails the checksum
   }
-  std::string value = content.substr(content.find('\n') + 1);
+  std::string value = DecodeValueFile(content);
   if (content.starts_with(MakeHeader(key, value))) return value;
   if (HasEncryptionHeader(content))
     throw EnvironmentError(fmt::format("{} is encrypted, but this node has no data key", path.string()));

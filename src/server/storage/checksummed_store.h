@@ -17,6 +17,11 @@ namespace tercet {
 // Whether `text` has 1 to 128 letters, digits, dots, hyphens and underscores, and starts with no dot.
 bool IsIdentifier(std::string_view text);
 
+// The content of the file that stores `value` under `key`.
+std::string EncodeValueFile(const std::string& key, std::string_view value);
+// The value in the `content` of such a file. Does not verify the checksum.
+std::string DecodeValueFile(std::string_view content);
+
 // Thread-safe. Methods throw EnvironmentError if the disk fails, and UserError if a key is no identifier.
 // A read that hangs delays only the operations on its key.
 class ChecksummedStore {

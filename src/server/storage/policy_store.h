@@ -29,6 +29,8 @@ struct PolicySource {
   std::function<void(const PolicyDocument&)> check_policy;
   // As request_restart, with the same policy.
   std::function<void()> request_service_restart;
+  // Tells the mirror, if there is one, the revocations and retired CAs of a former recipient.
+  std::function<void(const std::string& name, const Organization& keys)> report_former_keys;
 };
 
 // Whether a node that runs `federation` must restart to run `document`: it has another policy, or a later CA

@@ -21,6 +21,14 @@ std::optional<Organization> ReadWithdrawnKeys(const ChecksummedStore& store, std
       directory_name, organization));
 }
 
+std::string FormatWithdrawnKeys(const std::string& name, const Organization& organization) {
+  const Organization keys{.name = name,
+                          .ca_certificate = organization.ca_certificate,
+                          .retired_ca_certificates = organization.retired_ca_certificates,
+                          .revoked_certificates = organization.revoked_certificates};
+  return nlohmann::json(keys).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
 void WithdrawnKeyStore::ApplyKeys(Federation& federation) const {
   for (auto& [name, organization] : federation.organizations) {
     if (const std::optional<Organization> keys = ReadWithdrawnKeys(store_, "withdrawn_keys", name))
@@ -38,12 +46,7 @@ void WithdrawnKeyStore::ApplyIntactKeys(Federation& federation) const {
 void WithdrawnKeyStore::StoreKeys(const Federation& federation) {
   for (const auto& [name, organization] : federation.organizations) {
     if (organization.revoked_certificates.empty() && organization.retired_ca_certificates.empty()) continue;
-    const Organization keys{.name = name,
-                            .ca_certificate = organization.ca_certificate,
-                            .retired_ca_certificates = organization.retired_ca_certificates,
-                            .revoked_certificates = organization.revoked_certificates};
-    const std::string text =
-        nlohmann::json(keys).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+    const std::string text = FormatWithdrawnKeys(name, organization);
     try {
       if (store_.ReadRestorableValue(name) != text) store_.WriteValue(name, text);
     } catch (const EnvironmentError& error) {

@@ -14,6 +14,9 @@ namespace tercet {
 std::optional<Organization> ReadWithdrawnKeys(const ChecksummedStore& store, std::string_view directory_name,
                                               const std::string& organization);
 
+// The stored value: the name, CA, retired CAs and revocations of `organization`.
+std::string FormatWithdrawnKeys(const std::string& name, const Organization& organization);
+
 class WithdrawnKeyStore {
  public:
   WithdrawnKeyStore(const std::filesystem::path& state_directory, FileSystem& file_system)

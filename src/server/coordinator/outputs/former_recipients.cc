@@ -35,19 +35,19 @@ std::vector<Organization> ListVotedKeys(const CoordinatorContext& context, const
 
 // Adds the revocations and retired CAs that either coordinator has read from its member file of a former
 // recipient, and stores the union for the mirror. Unlike WithdrawnKeyStore, it does not affect a readmission.
-Organization MergeMirroredWithdrawals(const CoordinatorContext& context, const Organization& member,
-                                      const std::string& name) {
+Organization MergeMirroredWithdrawals(const CoordinatorContext& context, const PolicySource& source,
+                                      const Organization& member, const std::string& name) {
   if (context.federation.organizations.at(context.organization).standby_address.empty()) return member;
+  const Organization listed{.retired_ca_certificates = member.retired_ca_certificates,
+                            .revoked_certificates = member.revoked_certificates};
+  source.report_former_keys(name, listed);  // first, since a damaged file throws
   ChecksummedStore store(context.state_directory / "former_member_keys", context.file_system);
   const Organization stored =
       ReadWithdrawnKeys(store, "former_member_keys", name).value_or(Organization{.name = name});
-  const Organization withdrawn =
-      MergeOrganizations(stored, {.retired_ca_certificates = member.retired_ca_certificates,
-                                  .revoked_certificates = member.revoked_certificates});
+  const Organization withdrawn = MergeOrganizations(stored, listed);
+  source.report_former_keys(name, withdrawn);
   try {
-    if (withdrawn != stored)
-      store.WriteValue(
-          name, nlohmann::json(withdrawn).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+    if (withdrawn != stored) store.WriteValue(name, FormatWithdrawnKeys(name, withdrawn));
   } catch (const EnvironmentError& error) {
     spdlog::warn("event=withdrawn_keys_not_stored organization={} cause={:?}", name, error.what());
   }
@@ -77,7 +77,7 @@ FormerRecipients::FormerRecipients(const CoordinatorContext& context, const Poli
 
 Organization FormerRecipients::LoadKeys(const std::string& name) const {
   Organization keys =
-      MergeMirroredWithdrawals(context_, LoadMemberFile(source_.file->GetDirectory(), name), name);
+      MergeMirroredWithdrawals(context_, source_, LoadMemberFile(source_.file->GetDirectory(), name), name);
   if (const std::optional<std::string> text = store_.ReadRestorableValue(name))
     keys = MergeOrganizations(keys, nlohmann::json::parse(*text));
   for (const Organization& voted : ListVotedKeys(context_, name)) keys = MergeOrganizations(keys, voted);

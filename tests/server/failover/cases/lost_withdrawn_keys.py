@@ -177,3 +177,18 @@ def case_corrupt_former_member_file(federation: Federation) -> None:
         check_condition(
             result.exit_code != 0, "the standby to refuse the retired CA, since `doctor` passed", result
         )
+
+
+def case_undone_revocation(federation: Federation) -> None:
+    """As docs/log.md says, a file that is deleted at both stopped coordinators is not restored."""
+    pair = start_with_revocation(federation)
+    federation.control_nodes("kill", *pair)
+    path = federation.state_directory / "federation.toml"
+    path.write_text(re.sub(r"(?m)^revoked_certificates = .*\n", "", path.read_text()))
+    keys_paths = [get_state_directory(federation, node) / "withdrawn_keys/c.value" for node in pair]
+    for keys_path in keys_paths:
+        keys_path.unlink()
+    federation.control_nodes("restart", "a", "b", "c")
+    federation.wait_until_healthy("b")
+    restored_paths = [keys_path for keys_path in keys_paths if keys_path.exists()]
+    check_condition(not restored_paths, "no file of withdrawn keys", restored_paths)
