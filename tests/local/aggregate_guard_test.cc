@@ -578,6 +578,31 @@ TEST(AggregateGuardTest, AQueryThatFormat4AcceptedFailsIfItsCellsAreIncomplete) 
   CheckCases({"b", "a"}, "owners = ['b', 'a']\nunique = [['id']]\n", cases, /*was_accepted=*/true);
 }
 
+TEST(AggregateGuardTest, AQueryThatFormat4AcceptedSumsThreeColumnsAndTermsWithoutNulls) {
+  const Cases cases = {
+      {kReleased, "SELECT sum(amount - id - customer) FROM loans"},
+      {kReleased,
+       "SELECT currency, avg(amount + id + customer), sum(amount), count(*) FROM loans GROUP BY 1"},
+      {kReleased, "SELECT sum(amount + coalesce(fee, 0)) FROM loans"},
+      {kReleased, "SELECT sum(amount + 0.4 * coalesce(fee, 0)) FROM loans"},
+      {kReleased, "SELECT sum(amount - fee) FILTER (fee IS NOT NULL) FROM loans"},
+      // `id - serial + loss` is 0 in all loans but loan 7, as is `amount - paid - rest` in all but loan 9.
+      {kWithheld, "SELECT sum(id - serial + loss) FROM loans"},
+      {kWithheld, "SELECT sum(amount + coalesce(paid, 0) + rest), sum(amount) FROM loans"},
+      {kWithheld, "SELECT sum(amount + 2 * coalesce(fee, 0)), sum(amount) FROM loans WHERE id IN (7, 8)"},
+      {kWithheld, "SELECT sum(amount + 2 * fee) FILTER (fee IS NOT NULL), sum(amount), sum(fee) FROM loans"},
+      {kWithheld, "SELECT sum(amount + coalesce(fee, 0)), count(fee), count(*) FROM loans"},
+      {kDetail, "SELECT sum(amount - 2 * id - 3 * customer), sum(id) FROM loans"},
+      {kDetail, "SELECT sum(amount + amount - id - customer), sum(id) FROM loans"},
+      {kDetail, "SELECT sum(amount - id - customer), sum(rest) FROM loans"},
+      {kDetail, "SELECT sum(2 * amount + coalesce(amount + fee, 0)), sum(amount) FROM loans"},
+      {kDetail, "SELECT sum(coalesce(fee, 0) + amount * fee) FROM loans"},
+      {kDetail, "SELECT sum(amount + 2 * fee) FILTER (paid IS NOT NULL) FROM loans"},
+      {kDetail, "SELECT sum(amount + fee) FILTER (fee IS NOT NULL), sum(amount + fee) FROM loans"},
+  };
+  CheckCases({"b", "a"}, "owners = ['b', 'a']\nunique = [['id']]\n", cases, /*was_accepted=*/true);
+}
+
 class GuardedCorpusTest : public testing::TestWithParam<std::string> {};
 
 // DuckDB's evaluation of the unoptimized guard gives the expected verdict.

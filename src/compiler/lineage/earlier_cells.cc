@@ -36,18 +36,37 @@ void CheckLabel(const ExpressionPtr& label, const SummedRows& rows, const Column
     throw DetailError("a group depends on a key and on another hidden column");
 }
 
-// The allow-list of a summed `value` that is not a column. No cell covers the rows in which a NULL removes
+// The column of an `operand` such as `coalesce(x, 0)`, or null. Sums of several values count its NULLs as 0.
+ExpressionPtr FindCoalescedColumn(const ExpressionPtr& operand, const SummedRows& rows) {
+  if (!IsCallOf(operand, {kCoalesce})) return nullptr;
+  const Summand term = ParseSummand(operand, rows.definitions);
+  return term.value && IsColumn(term.value) && term.conditions.empty() ? term.value : nullptr;
+}
+
+bool HasNotNullCondition(const Summand& summand, const ExpressionPtr& operand, const SummedRows& rows) {
+  return std::ranges::any_of(summand.conditions, [&](const ExpressionPtr& condition) {
+    return IsCallOf(condition, {kIsNotNull}) &&
+           AreEqual(ResolveColumn(condition->arguments[0], rows.definitions), operand);
+  });
+}
+
+// The allow-list of a `summand` that is not a column. No cell covers the rows in which a NULL removes
 // the other terms, or in which any other function changes its slope. Returns its hidden terms.
-ColumnSet CheckComputedValue(const ExpressionPtr& value, const SummedRows& rows, PlanAnalyzer& analyzer) {
-  std::vector<ExpressionPtr> operands = {value};
+ColumnSet CheckComputedValue(const Summand& summand, const SummedRows& rows, PlanAnalyzer& analyzer) {
+  std::vector<ExpressionPtr> operands = {summand.value};
+  ColumnSet columns;
   for (size_t next_index = 0; next_index < operands.size(); ++next_index) {
     const ExpressionPtr operand = operands[next_index];
     const bool is_condition = operand->type == kBooleanType;
     if (!is_condition && !Intersects(GetPlainColumns(ListOperands(operand, rows)), rows.hidden_columns))
       continue;
     if (is_condition || IsColumn(operand)) {
-      if (analyzer.GetBounds(rows.plan, operand).is_nullable)
+      if (analyzer.GetBounds(rows.plan, operand).is_nullable && !HasNotNullCondition(summand, operand, rows))
         throw DetailError("it sums an expression with a term that can be NULL");
+      continue;
+    }
+    if (const ExpressionPtr column = FindCoalescedColumn(operand, rows)) {
+      columns.insert(column->column);
       continue;
     }
     const bool is_case = operand->kind == ExpressionKind::kCase;
@@ -60,16 +79,48 @@ ColumnSet CheckComputedValue(const ExpressionPtr& value, const SummedRows& rows,
       if (std::ranges::count(operands, argument) == 0) operands.push_back(argument);
     }
   }
-  ColumnSet columns = GetPlainColumns(operands);
+  columns.merge(GetPlainColumns(operands));
   std::erase_if(columns, [&](ColumnId column) { return !rows.hidden_columns.contains(column); });
   return columns;
 }
 
 // Of more than kMaxCombinedValueCount values, `divisions` combine only pairs. Two values have two pairs.
-void CheckCombinations(const std::vector<Division>& divisions) {
-  if (std::ranges::count(divisions, 2, &Division::value_count) > 2 &&
-      std::ranges::count(divisions, 3, &Division::value_count) == 0)
-    throw DetailError(fmt::format("it sums more than {} columns and expressions", kMaxCombinedValueCount));
+bool LacksCombinations(const std::vector<Division>& divisions) {
+  return std::ranges::count(divisions, 2, &Division::value_count) > 2 &&
+         std::ranges::count(divisions, 3, &Division::value_count) == 0;
+}
+
+// Adds the terms of `value` to `columns`. False unless they are distinct columns without factors or
+// conditions.
+bool CollectAddedColumns(const ExpressionPtr& value, const SummedRows& rows, ColumnSet& columns) {
+  const Summand term = ParseSummand(value, rows.definitions);
+  if (!term.value || term.is_scaled || !term.conditions.empty()) return false;
+  if (IsColumn(term.value))
+    return IsNumberType(term.value->type) && columns.insert(term.value->column).second;
+  return IsCallOf(term.value, {kAdd, kSubtract}) &&
+         std::ranges::all_of(term.value->arguments, [&](const ExpressionPtr& argument) {
+           return CollectAddedColumns(argument, rows, columns);
+         });
+}
+
+// The divisions of the summed values of `aggregate` and their columns, if each value only adds and subtracts
+// columns of `scan`; otherwise empty. A subtotal such as `x - y` in `x - y - z` is one of their combinations.
+std::vector<Division> ListColumnSumDivisions(const Aggregate& aggregate, const PlanPtr& scan,
+                                             const SummedRows& rows) {
+  std::vector<Summand> summands;
+  for (const AggregateCall& call : aggregate.calls) {
+    const Summand summand = ParseArgument(call, rows.definitions);
+    if (IsCount(call) || !summand.value) continue;
+    ColumnSet columns;
+    if (!CollectAddedColumns(summand.value, rows, columns) ||
+        !std::ranges::includes(GetColumns(scan), columns))
+      return {};
+    summands.push_back(summand);
+    for (const ColumnId id : columns)
+      summands.push_back({.conditions = summand.conditions, .value = MakeColumn(FindColumn(scan, id))});
+  }
+  if (ListValues(summands).size() > kMaxCombinedValueCount) return {};
+  return ListDivisions(summands);
 }
 
 void AppendRuleCells(const Aggregate& aggregate, const PlanPtr& scan, const SummedRows& rows,
@@ -79,7 +130,15 @@ void AppendRuleCells(const Aggregate& aggregate, const PlanPtr& scan, const Summ
     if (analyzer.GetBounds(scan, MakeColumn(column)).is_nullable) nullable_columns.insert(column.id);
   }
   const RuleTotals totals = ListRuleTotals(aggregate, rows.plan, scan, next_id, nullable_columns);
-  CheckCombinations(totals.divisions);
+  if (LacksCombinations(totals.divisions)) {
+    const std::vector<Division> divisions = ListColumnSumDivisions(aggregate, scan, rows);
+    if (divisions.empty()) {
+      throw DetailError(
+          fmt::format("it sums more than {} columns and expressions, counting each term and subtotal",
+                      kMaxCombinedValueCount));
+    }
+    AppendCells(divisions, cells);
+  }
   AppendCells(totals.divisions, cells);
   AppendCells(totals.column_divisions, cells);
   if (totals.null_counts) AppendCells({*totals.null_counts}, cells);
@@ -135,7 +194,7 @@ Cells ListEarlierCells(Aggregate aggregate, const SummedRows& rows, PlanAnalyzer
     const ExpressionPtr& value = summand.value;
     if (!value) continue;
     for (const ColumnId id :
-         IsColumn(value) ? GetColumns(value) : CheckComputedValue(value, rows, analyzer)) {
+         IsColumn(value) ? GetColumns(value) : CheckComputedValue(summand, rows, analyzer)) {
       const PlanColumn column = FindColumn(rows.plan, id);
       if (rows.measures.contains(id) && IsNumberType(column.type))
         terms.push_back({.conditions = summand.conditions, .value = MakeColumn(column)});
