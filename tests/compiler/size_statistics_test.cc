@@ -92,11 +92,29 @@ TEST_F(SizeStatisticsTest, NoStatisticCountsTheRowsOfAChosenCustomer) {
     EXPECT_THAT(describe_filtered_rows(condition), Contains(HasSubstr("where"))) << condition;
 }
 
+// The descriptions of the statistics under `condition`, in which `x` is a stored DECIMAL(`precision`,2).
+std::vector<std::string> DescribeAmountStatistics(Catalog catalog, int precision,
+                                                  const std::string& condition) {
+  for (ColumnDefinition& column : catalog.federation.tables.at("loans").columns) {
+    if (column.name == "outstanding_amount") column.type = MakeDecimalType(precision, 2);
+  }
+  PublicDatabase database(catalog);
+  PlanAnalyzer analyzer(catalog, database);
+  const std::string sql =
+      "SELECT median(x) FROM (SELECT outstanding_amount AS x, interest_rate AS rate FROM loans) WHERE " +
+      condition;
+  std::vector<std::string> descriptions;
+  for (const SizeStatistic& statistic : ListSizeStatistics(analyzer, sql))
+    descriptions.push_back(DescribeSizeStatistic(statistic, catalog.federation));
+  return descriptions;
+}
+
+// Most arithmetic on a DECIMAL(18,2) can overflow, which alone excludes it. On a DECIMAL(12,2) it cannot.
 TEST_F(SizeStatisticsTest, NoStatisticCountsTheRowsOfAChosenAmount) {
-  const auto describe_rows = [&](const std::string& condition) {
-    return DescribeStatistics(
-        "SELECT median(x) FROM (SELECT outstanding_amount AS x, interest_rate AS rate FROM loans) WHERE " +
-        condition);
+  const auto expect_statistics = [&](const std::string& condition, const auto& matcher) {
+    for (const int precision : {12, 18})
+      EXPECT_THAT(DescribeAmountStatistics(catalog_, precision, condition), matcher)
+          << condition << ", precision " << precision;
   };
   for (const char* condition : {"abs(x - 4711.13) < 0.001",
                                 "x BETWEEN 4711.125 AND 4711.135",
@@ -125,15 +143,19 @@ TEST_F(SizeStatisticsTest, NoStatisticCountsTheRowsOfAChosenAmount) {
                                 "ln(x * rate) > 15",
                                 "x * rate > 100",
                                 "x > 1000 * rate",
+                                "x / 12 > 392.5937 AND x < 4711.135",
+                                "round(x * 3.815839e304, -1) > 1.797691e308",
+                                "round(x * 3.815839e304, -1 - (rate > 0)::INTEGER) > 1.797691e308",
                                 "(x * 1000 - 4711130)::TINYINT > 100",
                                 "round(4711.13 - x, 2)::UINTEGER > 0",
                                 "(x * 6.9552)::SMALLINT < 32767",
                                 "(x * 2.12263)::DECIMAL(38,34) < 9999.99"})
-    EXPECT_THAT(describe_rows(condition), Not(Contains(HasSubstr("where")))) << condition;
-  for (const char* condition : {"x > 0", "x BETWEEN 1000 AND 5000", "rate BETWEEN 0.01 AND 0.05",
-                                "x * rate::DOUBLE > 100", "abs(x) > 1000", "x > 1000 * rate::DOUBLE",
-                                "round(x / 12) > 15", "x / 12 - 50 > 100", "x > 0 AND rate > 0.05"})
-    EXPECT_THAT(describe_rows(condition), Contains(HasSubstr("where"))) << condition;
+    expect_statistics(condition, Not(Contains(HasSubstr("where"))));
+  for (const char* condition :
+       {"x > 0", "x BETWEEN 1000 AND 5000", "rate BETWEEN 0.01 AND 0.05", "x * rate::DOUBLE > 100",
+        "abs(x) > 1000", "x > 1000 * rate::DOUBLE", "round(x / 12) > 15", "x / 12 - 50 > 100",
+        "x > 0 AND rate > 0.05", "round(x / 12, 2) > 15"})
+    expect_statistics(condition, Contains(HasSubstr("where")));
 }
 
 TEST_F(SizeStatisticsTest, NoKeyCountsTheRowsOfAChosenCustomer) {

@@ -21,13 +21,19 @@ bool IsPowerOfTen(const ExpressionPtr& expression) {
   return value >= 1 && value == std::pow(10, std::round(std::log10(value)));
 }
 
+// With a negative digit count, DuckDB rounds an infinite DOUBLE to 0.
+bool CanRoundInfinityToZero(const ExpressionPtr& call) {
+  return IsCallOf(call, {kRound}) && !IsExactType(call->type) && call->arguments.size() > 1 &&
+         !(FindLiteralNumber(call->arguments[1]).value_or(-1) >= 0);
+}
+
 }  // namespace
 
 FractionShape DeriveFractionShape(const ExpressionPtr& call, size_t argument_index, FractionShape shape) {
   // TRY and TRY_CAST are NULL outside of a range, which can be narrow. A row that raises an error counts as
   // selected, so an error is a second threshold too.
   if (IsCallOf(call, {kTry}) || (call->kind == ExpressionKind::kCast && call->function == kTry) ||
-      CanRaiseError(call))
+      CanRaiseError(call) || CanRoundInfinityToZero(call))
     return FractionShape::kOther;
   if (call->kind == ExpressionKind::kCase || IsLosslessCast(call) || IsCallOf(call, {kCoalesce}))
     return shape;

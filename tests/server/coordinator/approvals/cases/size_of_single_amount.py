@@ -24,6 +24,7 @@ def case_narrow_range_of_amount(federation: Federation) -> None:
         "TRY_CAST((amount - 4711.13) * 10000 AS TINYINT) IS NOT NULL",
         "sqrt(amount - 4711.125) > 0.1",
         "(amount * 1000 - 4711130)::TINYINT > 100",
+        "round(amount * 3.815839e304, -1) > 1.797691e308",
         "(amount - 4711.13) / 0 > 'inf'::DOUBLE",
         "(amount - 4711.13) * 'inf'::DOUBLE > 'inf'::DOUBLE",
     ):
