@@ -21,7 +21,8 @@ std::vector<std::string> ListPivotLabels(const std::string& sql) {
     } else if (token.Matches(")")) {
       if (scopes.size() > 1) scopes.pop_back();
     } else if (scope == Scope::kLabelList) {
-      labels.push_back(token.GetValue());
+      // DuckDB reads an unquoted label in its own letter case.
+      labels.push_back(token.kind == SqlToken::Kind::kWord ? std::string(token.text) : token.GetValue());
     } else if (follows_pivot && (token.Matches("for") || token.Matches("on"))) {
       scopes.back() = Scope::kPivotClause;
     } else if (token.Matches("where") || token.Matches("using")) {

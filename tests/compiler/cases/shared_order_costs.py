@@ -55,3 +55,19 @@ def case_top_rows_and_reversed_limit(federation: Federation) -> None:
     """Control: a LIMIT 1 in the reverse order replaces `last`."""
     sql = "(SELECT amount FROM sorted LIMIT 2) UNION ALL (SELECT amount FROM loans ORDER BY day DESC LIMIT 1)"
     check_rows(federation, sql, [["0"], ["3"], ["1199997"]])
+
+
+def check_numbered_top_rows(federation: Federation, window: str) -> None:
+    sql = f"""SELECT row_number() OVER ({window}), day, (SELECT sum(day) FROM (FROM sorted LIMIT 100))
+              FROM (FROM sorted LIMIT 2)"""
+    check_rows(federation, sql, [["1", "0", "4950"], ["2", "1", "4950"]])
+
+
+def case_numbered_top_rows_and_other_limit(federation: Federation) -> None:
+    """A window that inherits the order of a LIMIT, beside another LIMIT, does not number all rows."""
+    check_numbered_top_rows(federation, "")
+
+
+def case_numbered_top_rows_with_own_order(federation: Federation) -> None:
+    """Control: the window has its own ORDER BY."""
+    check_numbered_top_rows(federation, "ORDER BY day")

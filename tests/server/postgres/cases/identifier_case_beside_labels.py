@@ -61,3 +61,14 @@ def case_identifier_case_with_equal_labels(federation: Federation) -> None:
         run_report(federation, sql.format(identifier), business_date)
     with open_connection(federation) as connection:
         check_sql(connection, "SELECT #2 FROM answers.report", None, [(100,), (100,)])
+
+
+def case_unquoted_labels(federation: Federation) -> None:
+    """DuckDB reads IN (Aa) as the value 'Aa', whose total of 100 does not belong in column AA."""
+    sql = """SELECT * FROM (SELECT if(id < 5, 'Aa', 'AA') AS grade, amount FROM loans)
+             PIVOT (sum(amount) FOR grade IN ({}))"""
+    start_loans(federation)
+    for business_date, label in zip(DATES, ("Aa", "AA"), strict=False):
+        run_report(federation, sql.format(label), business_date)
+    with open_connection(federation) as connection:
+        check_sql(connection, 'SELECT "AA" FROM answers.report', None, [(None,), (350,)])
