@@ -5,5 +5,5 @@
 - **Cause.** The initial copy mirrored the missing file as a removal, and `doctor` listed only the active coordinator's files.
 - **Fix.** The initial copy treats a missing file of withdrawn keys as a damaged one: `RestoreWithdrawnKeys` gives both disks the union of the enforced keys and the passive coordinator's intact copy. `doctor` also compares the files that only the passive one has.
 - **Cost.** Deleting the file only at the active coordinator no longer deletes the other copy. The documented undo, which stops both and deletes both, is unchanged.
-- **Limits.** From the code, not tested: a start cannot tell a lost file from an undone revocation. A coordinator that starts its services without the file enforces only its member file, and replaces the other copy if that member file lists any withdrawn key.
+- **Remainders.** A start cannot tell a lost file from an undone revocation: bugs 1038 to 1040.
 - **Tests.** `lost_withdrawn_keys.missing_file`, `lost_withdrawn_keys.missing_file_with_current_mirror`, `lost_withdrawn_keys.corrupt_passive_only_file`.
