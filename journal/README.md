@@ -176,3 +176,4 @@ Each file records one design decision: the problem, the options with their numbe
 - [The register's night on real machines](register_run.md)
 - [The transmission night: baseline](transmission_baseline.md)
 - [The register's third run on real machines](register_third_run.md)
+- [The history check of 0.4.0](history_check_0_4_0.md)
